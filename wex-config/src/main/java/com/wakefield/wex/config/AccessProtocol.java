@@ -1,0 +1,11 @@
+package com.wakefield.wex.config;
+
+/** What an {@link Account} may connect to. */
+public enum AccessProtocol {
+    NATIVE,
+    FIX,
+    DROP_COPY,
+    FIX_DROP_COPY,
+    ITCH,
+    FEED
+}

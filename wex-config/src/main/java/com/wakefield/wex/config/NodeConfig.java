@@ -1,0 +1,31 @@
+package com.wakefield.wex.config;
+
+import com.wakefield.wex.transport.Endpoint;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One node of the cluster file.
+ *
+ * @param partition the partition of a replica or publisher, from 0; otherwise {@link #NO_PARTITION}
+ * @param tier the tier of a relay, where 1 follows the publishers; otherwise 0
+ * @param generation 1, or higher for a replica whose machine has been replaced
+ */
+public record NodeConfig(
+        String name, NodeKind kind, String host, Map<Service, Integer> ports, int partition, int tier, int generation) {
+    public static final int NO_PARTITION = -1;
+
+    public NodeConfig {
+        ports = Collections.unmodifiableMap(new TreeMap<>(ports));
+    }
+
+    /** Returns the address at which this node offers {@code service}. */
+    public Endpoint getEndpoint(Service service) {
+        Integer port = ports.get(service);
+        if (port == null) {
+            throw new IllegalArgumentException("node " + name + " has no " + service + " port");
+        }
+        return new Endpoint(host, port);
+    }
+}

@@ -1,0 +1,59 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<types>
+  <!-- SBE requires this composite. It is never sent: a four-byte frame header replaces it (see Frame.java). -->
+  <composite name="messageHeader">
+    <type name="blockLength" primitiveType="uint16"/>
+    <type name="templateId" primitiveType="uint16"/>
+    <type name="schemaId" primitiveType="uint16"/>
+    <type name="version" primitiveType="uint16"/>
+  </composite>
+
+  <enum name="BooleanType" encodingType="uint8">
+    <validValue name="FALSE">0</validValue>
+    <validValue name="TRUE">1</validValue>
+  </enum>
+
+  <enum name="ReplicaRole" encodingType="uint8">
+    <validValue name="RECOVERING">1</validValue>
+    <validValue name="BACKUP">2</validValue>
+    <validValue name="PRIMARY">3</validValue>
+  </enum>
+
+  <enum name="Action" encodingType="uint8">
+    <validValue name="ENTER">1</validValue>
+    <validValue name="REPLACE">2</validValue>
+    <validValue name="CANCEL">3</validValue>
+    <validValue name="MASS_CANCEL">4</validValue>
+  </enum>
+
+  <enum name="Side" encodingType="uint8">
+    <validValue name="NONE">0</validValue>
+    <validValue name="BUY">1</validValue>
+    <validValue name="SELL">2</validValue>
+  </enum>
+
+  <enum name="OrderType" encodingType="uint8">
+    <validValue name="LIMIT">0</validValue>
+    <validValue name="MARKET">1</validValue>
+  </enum>
+
+  <enum name="TimeInForce" encodingType="uint8">
+    <validValue name="DAY">0</validValue>
+    <validValue name="IOC">1</validValue>
+    <validValue name="FOK">2</validValue>
+  </enum>
+
+  <composite name="Request" description="An order message. Fields that its action does not use are zero.">
+    <type name="requestId" primitiveType="int64" description="Chosen by the member and echoed in the answer."/>
+    <type name="orderId" primitiveType="int64" description="The new client order ID; 0 in a cancel."/>
+    <type name="firstOrderId" primitiveType="int64" description="The target of a cancel or replace."/>
+    <type name="symbol" primitiveType="int64" description="ASCII, padded with NUL bytes."/>
+    <type name="price" primitiveType="int32" description="In units of $0.0001."/>
+    <type name="quantity" primitiveType="int32" description="The total quantity, earlier fills included."/>
+    <ref name="action" type="Action"/>
+    <ref name="side" type="Side"/>
+    <ref name="orderType" type="OrderType"/>
+    <ref name="timeInForce" type="TimeInForce"/>
+    <type name="reserved" primitiveType="uint8" description="Must be 0."/>
+  </composite>
+</types>

@@ -1,0 +1,44 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Messages of every connection: authentication, heartbeats and errors. Message types 1 to 9. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="1" version="0" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <types>
+    <type name="Nonce" primitiveType="uint8" length="16"/>
+    <type name="Signature" primitiveType="uint8" length="32"/>
+    <type name="Username" primitiveType="char" length="32" characterEncoding="US-ASCII"/>
+    <enum name="DisconnectReason" encodingType="uint8">
+      <validValue name="CLOSED">0</validValue>
+      <validValue name="CONNECTION_LOST">1</validValue>
+      <validValue name="TIMEOUT">2</validValue>
+      <validValue name="PROTOCOL_ERROR">3</validValue>
+      <validValue name="UNSUPPORTED_VERSION">4</validValue>
+      <validValue name="AUTHENTICATION_FAILED">5</validValue>
+      <validValue name="LIMIT_EXCEEDED">6</validValue>
+      <validValue name="LOGIN_REJECTED">7</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="Challenge" id="1" description="The server's first message.">
+    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="serverNonce" id="2" type="Nonce"/>
+  </sbe:message>
+
+  <sbe:message name="ChallengeResponse" id="2" description="Proves that the client knows the password.">
+    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="clientNonce" id="2" type="Nonce"/>
+    <field name="username" id="3" type="Username"/>
+    <field name="signature" id="4" type="Signature"/>
+  </sbe:message>
+
+  <sbe:message name="Authenticated" id="3" description="Proves that the server knows the password.">
+    <field name="signature" id="1" type="Signature"/>
+  </sbe:message>
+
+  <sbe:message name="Heartbeat" id="4" description="Sent by either end when it has nothing else to send."/>
+
+  <sbe:message name="Disconnect" id="5" description="The last message. Its payload is a UTF-8 explanation.">
+    <field name="reason" id="1" type="DisconnectReason"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,56 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Between a replica and a gateway or publisher. Message types 50 to 69. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="4" version="0" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <sbe:message name="ReplicaStatus" id="50" description="From a replica, on connection and on every change.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <field name="partition" id="3" type="uint16"/>
+    <field name="role" id="4" type="ReplicaRole" description="RECOVERING until the replica serves consumers."/>
+  </sbe:message>
+
+  <sbe:message name="OpenLink" id="51" description="From a gateway, on connection and to each new primary.">
+    <field name="linkId" id="1" type="int64" description="Random; constant while the gateway process runs."/>
+    <field name="epoch" id="2" type="int64" description="The inputs that follow are for this epoch's primary."/>
+    <field name="nextLinkSequence" id="3" type="int64" description="Of the next LoginInput or OrderInput."/>
+    <field name="seenEpoch" id="4" type="int64" description="Of the newest entry that the gateway knows is saved."/>
+    <field name="seenPosition" id="5" type="int64" description="The end of that entry."/>
+  </sbe:message>
+
+  <sbe:message name="LinkAck" id="52" description="The link's inputs up to linkSequence are saved and matched.">
+    <field name="linkSequence" id="1" type="int64"/>
+    <field name="appliedEpoch" id="2" type="int64"/>
+    <field name="appliedPosition" id="3" type="int64"/>
+    <field name="creditPerMs" id="4" type="int32" description="This link's share of the partition's capacity."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
+    <field name="nextReportSequence" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="UnsubscribeReports" id="54">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="SessionStatus" id="55" description="Follows a replay batch, a login, or skipped live reports.">
+    <field name="loginToken" id="1" type="int64"/>
+    <field name="highestOrderId" id="2" type="int64"/>
+    <field name="lastReportSequence" id="3" type="int64"/>
+    <field name="session" id="4" type="int32"/>
+    <field name="loginNumber" id="5" type="int32"/>
+    <field name="endsReplay" id="6" type="BooleanType" description="Set once for each SubscribeReports."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">
+    <field name="epoch" id="1" type="int64" description="The highest epoch in any ReplicaStatus seen so far."/>
+    <field name="seenEpoch" id="2" type="int64" description="Of the entry that ends at position; 0 at the start."/>
+    <field name="position" id="3" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">
+    <field name="savedPosition" id="1" type="int64" description="The end of the replica's saved entries."/>
+  </sbe:message>
+</sbe:messageSchema>

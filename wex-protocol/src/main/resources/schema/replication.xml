@@ -1,0 +1,104 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Between the replicas of one replica set. Message types 70 to 99. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="5" version="0" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <types>
+    <type name="Generations" primitiveType="int32" length="3"/>
+    <enum name="VotePhase" encodingType="uint8">
+      <validValue name="PRE_VOTE">1</validValue>
+      <validValue name="VOTE">2</validValue>
+      <validValue name="CONFIRM">3</validValue>
+    </enum>
+    <enum name="FollowResult" encodingType="uint8">
+      <validValue name="ACCEPTED">1</validValue>
+      <validValue name="TRUNCATE">2</validValue>
+      <validValue name="INSTALL_SNAPSHOT">3</validValue>
+    </enum>
+    <enum name="LogKind" encodingType="uint8">
+      <validValue name="JOURNAL">1</validValue>
+      <validValue name="OUTPUT">2</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="PeerStatus" id="70" description="The first message, the heartbeat, and the answer to recovery.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="lastEpoch" id="2" type="int64" description="Of the journal's last entry."/>
+    <field name="endPosition" id="3" type="int64"/>
+    <field name="syncedEpoch" id="4" type="int64" description="With syncedPosition: what the journal once held."/>
+    <field name="syncedPosition" id="5" type="int64"/>
+    <field name="appliedPosition" id="6" type="int64"/>
+    <field name="stateHash" id="7" type="int64" description="At appliedPosition."/>
+    <field name="sentNs" id="8" type="int64" description="On the sender's monotonic clock."/>
+    <field name="echoedNs" id="9" type="int64" description="The receiver's last sentNs plus its age, or null."/>
+    <field name="generations" id="10" type="Generations"/>
+    <field name="role" id="11" type="ReplicaRole"/>
+    <field name="divergentPeerCount" id="12" type="uint8" description="Peers whose stateHash differs."/>
+  </sbe:message>
+
+  <sbe:message name="VoteRequest" id="71">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int64" description="The epoch that the candidate would lead."/>
+    <field name="lastEpoch" id="3" type="int64"/>
+    <field name="endPosition" id="4" type="int64"/>
+    <field name="phase" id="5" type="VotePhase"/>
+    <field name="cold" id="6" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="VoteResponse" id="72">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int64" description="The voter's current epoch."/>
+    <field name="generations" id="3" type="Generations"/>
+    <field name="phase" id="4" type="VotePhase"/>
+    <field name="granted" id="5" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="FollowRequest" id="73" description="Asks the primary for the entries after endPosition.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="lastEpoch" id="2" type="int64"/>
+    <field name="endPosition" id="3" type="int64"/>
+    <field name="acceptsSnapshot" id="4" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="FollowResponse" id="74">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="commonEpoch" id="2" type="int64" description="The primary's highest epoch up to lastEpoch."/>
+    <field name="position" id="3" type="int64" description="The end of commonEpoch, or the snapshot's position."/>
+    <field name="result" id="4" type="FollowResult"/>
+  </sbe:message>
+
+  <sbe:message name="Append" id="75" description="The payload is zero or more whole, consecutive entries.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="storedPosition" id="2" type="int64" description="The end of the primary's own copy."/>
+    <field name="savedPosition" id="3" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="AppendAck" id="76" description="Sent only by a backup that counts as a copy.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="storedPosition" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotRequest" id="77">
+    <field name="position" id="1" type="int64"/>
+    <field name="fileOffset" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotChunk" id="78" description="The payload is part of the file; empty at its end.">
+    <field name="position" id="1" type="int64"/>
+    <field name="fileOffset" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="RepairRequest" id="79">
+    <field name="position" id="1" type="int64"/>
+    <field name="limitPosition" id="2" type="int64"/>
+    <field name="log" id="3" type="LogKind"/>
+  </sbe:message>
+
+  <sbe:message name="RepairResponse" id="80" description="The payload is whole records; empty if the peer has none.">
+    <field name="position" id="1" type="int64"/>
+    <field name="log" id="2" type="LogKind"/>
+  </sbe:message>
+
+  <sbe:message name="Halt" id="81" description="Stops the replica set. The payload is a UTF-8 explanation."/>
+</sbe:messageSchema>

@@ -1,0 +1,70 @@
+package com.wakefield.wex.transport;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.AuthenticatedDecoder;
+import com.wakefield.wex.protocol.codec.ChallengeDecoder;
+import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import java.security.MessageDigest;
+import java.util.random.RandomGenerator;
+
+/** Handles an outgoing connection until the server has proved that it knows the password too. */
+final class ClientHandshake implements ConnectionHandler {
+    private final Signer signer;
+    private final Credentials credentials;
+    private final ConnectionHandler handler;
+    private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
+    private final byte[] clientNonce = new byte[Signer.NONCE_LENGTH];
+    private int expectedType = ChallengeDecoder.TEMPLATE_ID;
+
+    ClientHandshake(Signer signer, RandomGenerator random, Credentials credentials, ConnectionHandler handler) {
+        this.signer = signer;
+        this.credentials = credentials;
+        this.handler = handler;
+        random.nextBytes(clientNonce);
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+        if (frame.getType() != expectedType) {
+            throw frame.createUnexpectedTypeException();
+        }
+        if (expectedType == ChallengeDecoder.TEMPLATE_ID) {
+            onChallenge(connection, frame.decode(new ChallengeDecoder()));
+        } else {
+            onAuthenticated(connection, frame.decode(new AuthenticatedDecoder()));
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, DisconnectReason reason, String message) {
+        handler.onClose(connection, reason, message);
+    }
+
+    private void onChallenge(Connection connection, ChallengeDecoder challenge) {
+        if (Signer.checkVersion(connection, challenge.protocolVersion())) {
+            challenge.getServerNonce(serverNonce, 0, serverNonce.length);
+            connection
+                    .append(new ChallengeResponseEncoder())
+                    .protocolVersion(Signer.PROTOCOL_VERSION)
+                    .putClientNonce(clientNonce, 0, Signer.NONCE_LENGTH)
+                    .username(credentials.username())
+                    .putSignature(sign(Signer.CLIENT_LABEL), 0, Signer.SIGNATURE_LENGTH);
+            expectedType = AuthenticatedDecoder.TEMPLATE_ID;
+        }
+    }
+
+    private void onAuthenticated(Connection connection, AuthenticatedDecoder authenticated) {
+        byte[] signature = new byte[Signer.SIGNATURE_LENGTH];
+        authenticated.getSignature(signature, 0, signature.length);
+        if (MessageDigest.isEqual(sign(Signer.SERVER_LABEL), signature)) {
+            connection.completeHandshake(() -> handler);
+        } else {
+            connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "the server's signature is wrong");
+        }
+    }
+
+    private byte[] sign(String label) {
+        return signer.sign(label, serverNonce, clientNonce, credentials.username(), credentials.password());
+    }
+}

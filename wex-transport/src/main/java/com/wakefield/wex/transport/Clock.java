@@ -1,0 +1,10 @@
+package com.wakefield.wex.transport;
+
+/** The only source of time for node code. */
+public interface Clock {
+    /** Returns nanoseconds from an arbitrary origin. The value is positive and never decreases. */
+    long getMonotonicNs();
+
+    /** Returns nanoseconds since 1970. The value can jump in either direction. */
+    long getWallClockNs();
+}

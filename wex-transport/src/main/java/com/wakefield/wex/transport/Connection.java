@@ -1,0 +1,239 @@
+package com.wakefield.wex.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.DisconnectDecoder;
+import com.wakefield.wex.protocol.codec.DisconnectEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.HeartbeatDecoder;
+import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * An authenticated stream of frames, with heartbeats. Appended frames are written at the end of the event loop's
+ * iteration. Appending never blocks or fails: after the connection has closed, frames are discarded.
+ */
+public final class Connection {
+    private static final int MAX_HANDSHAKE_FRAME_LENGTH = 1024;
+    private static final int MAX_DISCONNECT_MESSAGE_LENGTH = 512;
+
+    private enum State {
+        AUTHENTICATING,
+        OPEN,
+        CLOSED
+    }
+
+    private final EventLoop loop;
+    private final Socket socket;
+    private final ConnectionOptions options;
+    private final OutputBuffer output = new OutputBuffer();
+    private final FrameReader.PartialFrame partialFrame = new FrameReader.PartialFrame();
+    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+    private final Timer heartbeatTimer;
+    private ConnectionHandler handler;
+    private State state = State.AUTHENTICATING;
+    private boolean flushScheduled;
+    private boolean readEnabled = true;
+    private boolean writeBlocked;
+    private boolean wroteSinceHeartbeatCheck;
+    private long lastFrameNs;
+
+    Connection(EventLoop loop, Socket socket, ConnectionOptions options, ConnectionHandler handshake) {
+        this.loop = loop;
+        this.socket = socket;
+        this.options = options;
+        this.handler = handshake;
+        this.lastFrameNs = loop.refreshTime();
+        this.heartbeatTimer = loop.createTimer(this::checkHeartbeats);
+        heartbeatTimer.scheduleRepeating(options.heartbeatIntervalNs());
+        socket.setHandler(new SocketHandler());
+    }
+
+    /** Appends a message. The caller must set every field of {@code encoder} before it uses this connection again. */
+    public <T extends MessageEncoderFlyweight> T append(T encoder) {
+        return append(encoder, 0);
+    }
+
+    /**
+     * Like {@link #append(MessageEncoderFlyweight)}; the caller also fills {@code payloadLength} bytes after the block.
+     */
+    public <T extends MessageEncoderFlyweight> T append(T encoder, int payloadLength) {
+        int offset = claim(Frame.HEADER_LENGTH + encoder.sbeBlockLength() + payloadLength);
+        return Frame.encode(encoder, output.getBuffer(), offset, payloadLength);
+    }
+
+    /** Like {@link #append(MessageEncoderFlyweight)}, with a payload copied from {@code payload}. */
+    public <T extends MessageEncoderFlyweight> T append(T encoder, DirectBuffer payload, int offset, int length) {
+        append(encoder, length);
+        output.getBuffer().putBytes(encoder.offset() + encoder.sbeBlockLength(), payload, offset, length);
+        return encoder;
+    }
+
+    /** Appends whole frames that are already encoded. */
+    public void appendFrames(DirectBuffer frames, int offset, int length) {
+        int outputOffset = claim(length);
+        output.getBuffer().putBytes(outputOffset, frames, offset, length);
+    }
+
+    /** Returns the number of bytes appended and not yet accepted by the socket. */
+    public int getPendingBytes() {
+        return output.getPendingBytes();
+    }
+
+    /** Writes pending output now instead of at the end of the iteration. */
+    public void flush() {
+        if (!writeBlocked) {
+            writeOutput();
+        }
+    }
+
+    /** Pauses or resumes reading, to apply TCP backpressure. Frames that were already read are still delivered. */
+    public void setReadEnabled(boolean enabled) {
+        if (readEnabled != enabled && state != State.CLOSED) {
+            readEnabled = enabled;
+            lastFrameNs = loop.getNowNs();
+            socket.setInterest(readEnabled, writeBlocked);
+        }
+    }
+
+    /** Returns whether both ends have authenticated and the connection has not closed since. */
+    public boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    public boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    /** Returns the monotonic time at which the last frame arrived. */
+    public long getLastFrameNs() {
+        return lastFrameNs;
+    }
+
+    /** Sends pending output and the reason, as far as the socket accepts them without blocking, and closes. */
+    public void disconnect(DisconnectReason reason, String message) {
+        if (state != State.CLOSED) {
+            UnsafeBuffer text = new UnsafeBuffer(message.getBytes(UTF_8));
+            int length = Math.min(text.capacity(), MAX_DISCONNECT_MESSAGE_LENGTH);
+            append(new DisconnectEncoder(), text, 0, length).reason(reason);
+            writeOutput();
+            closeSocket(reason, message);
+        }
+    }
+
+    public void close() {
+        disconnect(DisconnectReason.CLOSED, "closed by the application");
+    }
+
+    void completeHandshake(Supplier<ConnectionHandler> handlerFactory) {
+        state = State.OPEN;
+        lastFrameNs = loop.getNowNs();
+        handler = handlerFactory.get();
+        handler.onOpen(this);
+    }
+
+    int getMaxFrameLength() {
+        return state == State.OPEN ? options.maxFrameLength() : MAX_HANDSHAKE_FRAME_LENGTH;
+    }
+
+    void dispatchFrame(Frame frame) {
+        if (state == State.OPEN) {
+            lastFrameNs = loop.getNowNs();
+        }
+        if (frame.getType() == DisconnectDecoder.TEMPLATE_ID) {
+            DisconnectDecoder disconnect = frame.decode(new DisconnectDecoder());
+            closeSocket(disconnect.reason(), frame.getPayloadText(disconnect));
+        } else if (frame.getType() != HeartbeatDecoder.TEMPLATE_ID) {
+            handler.onFrame(this, frame);
+        }
+    }
+
+    void runScheduledFlush() {
+        flushScheduled = false;
+        flush();
+    }
+
+    private int claim(int length) {
+        if (output.getPendingBytes() > options.maxPendingBytes()) {
+            closeSocket(
+                    DisconnectReason.LIMIT_EXCEEDED, "unsent output exceeds " + options.maxPendingBytes() + " bytes");
+        }
+        if (state == State.CLOSED) {
+            output.clear();
+        } else if (!flushScheduled) {
+            flushScheduled = true;
+            loop.scheduleFlush(this);
+        }
+        return output.claim(length);
+    }
+
+    private void writeOutput() {
+        if (state == State.CLOSED || output.getPendingBytes() == 0) {
+            return;
+        }
+        try {
+            output.writeTo(socket);
+        } catch (IOException e) {
+            // The read side reports the failure, after any Disconnect message that explains it.
+            output.clear();
+            setReadEnabled(true);
+        }
+        wroteSinceHeartbeatCheck = true;
+        boolean hasPendingBytes = output.getPendingBytes() > 0;
+        if (writeBlocked != hasPendingBytes) {
+            writeBlocked = hasPendingBytes;
+            socket.setInterest(readEnabled, writeBlocked);
+        }
+    }
+
+    private void checkHeartbeats() {
+        if (readEnabled && loop.getNowNs() - lastFrameNs > options.idleTimeoutNs()) {
+            String expected = state == State.OPEN ? "message" : "handshake";
+            long timeoutMs = NANOSECONDS.toMillis(options.idleTimeoutNs());
+            disconnect(DisconnectReason.TIMEOUT, "no " + expected + " within " + timeoutMs + " ms");
+        } else if (state == State.OPEN && !wroteSinceHeartbeatCheck && output.getPendingBytes() == 0) {
+            append(heartbeatEncoder);
+            flush();
+        }
+        wroteSinceHeartbeatCheck = false;
+    }
+
+    private void closeSocket(DisconnectReason reason, String message) {
+        if (state != State.CLOSED) {
+            state = State.CLOSED;
+            heartbeatTimer.cancel();
+            socket.close();
+            loop.execute(() -> {
+                handler.onClose(this, reason, message);
+                output.release();
+            });
+        }
+    }
+
+    private final class SocketHandler implements Socket.Handler {
+        @Override
+        public void onReadable() {
+            loop.refreshTime();
+            try {
+                loop.getFrameReader().readFrames(socket, partialFrame, Connection.this);
+            } catch (IOException e) {
+                closeSocket(DisconnectReason.CONNECTION_LOST, Objects.toString(e.getMessage(), e.toString()));
+            } catch (ProtocolException e) {
+                disconnect(DisconnectReason.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            writeOutput();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package com.wakefield.wex.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import java.util.List;
+
+/**
+ * Keeps one connection open to any of a list of endpoints. After a failure it tries the next endpoint, with a
+ * randomized delay that doubles after each pass over the list.
+ */
+public final class Connector implements AutoCloseable {
+    private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(2);
+    private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
+
+    private final EventLoop loop;
+    private final List<Endpoint> endpoints;
+    private final ConnectionOptions options;
+    private final Credentials credentials;
+    private final ConnectionHandler handler;
+    private final Timer retryTimer;
+    private Connection connection;
+    private int endpointIndex;
+    private long retryDelayNs = MIN_RETRY_DELAY_NS;
+    private boolean closed;
+
+    /** Starts with the first of {@code endpoints}. {@code handler} gets {@code onClose} for failed attempts too. */
+    public Connector(
+            EventLoop loop,
+            List<Endpoint> endpoints,
+            ConnectionOptions options,
+            Credentials credentials,
+            ConnectionHandler handler) {
+        if (endpoints.isEmpty()) {
+            throw new IllegalArgumentException("endpoints is empty");
+        }
+        this.loop = loop;
+        this.endpoints = List.copyOf(endpoints);
+        this.options = options;
+        this.credentials = credentials;
+        this.handler = handler;
+        this.retryTimer = loop.createTimer(this::reconnect);
+        this.connection = connect();
+    }
+
+    /** Returns the newest connection. Append to it only while it {@linkplain Connection#isOpen is open}. */
+    public Connection getConnection() {
+        return connection;
+    }
+
+    /** Returns the endpoint of the newest connection. */
+    public Endpoint getEndpoint() {
+        return endpoints.get(endpointIndex);
+    }
+
+    /** Closes the connection and stops reconnecting. */
+    @Override
+    public void close() {
+        closed = true;
+        retryTimer.cancel();
+        connection.close();
+    }
+
+    private Connection connect() {
+        return loop.connect(getEndpoint(), options, credentials, new AttemptHandler());
+    }
+
+    private void reconnect() {
+        endpointIndex = (endpointIndex + 1) % endpoints.size();
+        if (endpointIndex == 0) {
+            retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+        }
+        connection = connect();
+    }
+
+    private final class AttemptHandler implements ConnectionHandler {
+        private long openedNs = Long.MAX_VALUE;
+
+        @Override
+        public void onOpen(Connection opened) {
+            openedNs = loop.getNowNs();
+            handler.onOpen(opened);
+        }
+
+        @Override
+        public void onFrame(Connection source, Frame frame) {
+            handler.onFrame(source, frame);
+        }
+
+        @Override
+        public void onClose(Connection source, DisconnectReason reason, String message) {
+            handler.onClose(source, reason, message);
+            if (loop.getNowNs() - openedNs > MAX_RETRY_DELAY_NS) {
+                retryDelayNs = MIN_RETRY_DELAY_NS;
+            }
+            if (!closed) {
+                retryTimer.schedule(loop.getRandom().nextLong(retryDelayNs / 2, retryDelayNs));
+            }
+        }
+    }
+}

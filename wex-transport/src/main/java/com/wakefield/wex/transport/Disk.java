@@ -1,0 +1,26 @@
+package com.wakefield.wex.transport;
+
+import java.util.List;
+
+/**
+ * A flat directory of files. Any thread may use it. Every method throws {@link java.io.UncheckedIOException} on an I/O
+ * error, such as a full disk.
+ */
+public interface Disk {
+    /** Opens the file {@code name} for reading and writing, and creates it if it does not exist. */
+    DiskFile open(String name);
+
+    boolean exists(String name);
+
+    /** Returns the names of all files, sorted. */
+    List<String> listFiles();
+
+    /** Renames a file atomically, replacing {@code targetName} if it exists. Open handles remain valid. */
+    void rename(String sourceName, String targetName);
+
+    /** Deletes the file {@code name} if it exists. */
+    void delete(String name);
+
+    /** Makes earlier creations, renames and deletions survive a power loss. */
+    void syncDirectory();
+}

@@ -1,0 +1,28 @@
+package com.wakefield.wex.transport;
+
+/** A TCP address. */
+public record Endpoint(String host, int port) {
+    private static final int MAX_PORT = 65_535;
+
+    public Endpoint {
+        if (host.isBlank() || port < 0 || port > MAX_PORT) {
+            throw new IllegalArgumentException(
+                    "endpoint '" + host + ":" + port + "' needs a host and a port up to " + MAX_PORT);
+        }
+    }
+
+    /** Parses {@code host:port}. */
+    public static Endpoint parse(String text) {
+        int separatorIndex = text.lastIndexOf(':');
+        String port = text.substring(separatorIndex + 1);
+        if (separatorIndex < 0 || !port.matches("\\d{1,5}")) {
+            throw new IllegalArgumentException("endpoint '" + text + "' must have the form host:port");
+        }
+        return new Endpoint(text.substring(0, separatorIndex), Integer.parseInt(port));
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

@@ -1,0 +1,171 @@
+package com.wakefield.wex.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The single thread of a node or client. Each iteration reads the ready sockets, runs due timers and agents, and then
+ * writes each connection's output once. Batching therefore grows with load and needs no timer.
+ *
+ * <p>Only {@link #execute} is thread-safe. An exception other than a frame handler's {@code ProtocolException}
+ * propagates to the caller: a node with a broken invariant must stop.
+ */
+public final class EventLoop implements AutoCloseable {
+    private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
+
+    private final Platform platform;
+    private final Clock clock;
+    private final Network network;
+    private final Signer signer = new Signer();
+    private final FrameReader frameReader = new FrameReader();
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>(Timer.QUEUE_ORDER);
+    private final List<Agent> agents = new ArrayList<>();
+    private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private volatile boolean waiting;
+    private long nowNs;
+
+    public EventLoop(Platform platform) {
+        this.platform = platform;
+        this.clock = platform.getClock();
+        this.network = platform.getNetwork();
+        this.nowNs = clock.getMonotonicNs();
+    }
+
+    /** Returns the monotonic time as of the last socket read or the end of the last poll. */
+    public long getNowNs() {
+        return nowNs;
+    }
+
+    public Clock getClock() {
+        return clock;
+    }
+
+    public RandomGenerator getRandom() {
+        return platform.getRandom();
+    }
+
+    /** Returns the network, for protocols that do not use {@link Connection}. */
+    public Network getNetwork() {
+        return network;
+    }
+
+    /** Adds {@code agent} after the existing agents. */
+    public void addAgent(Agent agent) {
+        agents.add(agent);
+    }
+
+    /** Returns an unscheduled timer for {@code task}. */
+    public Timer createTimer(Runnable task) {
+        return new Timer(this, timers, task);
+    }
+
+    public Worker createWorker(String name) {
+        return new Worker(this, platform.createExecutor(name));
+    }
+
+    /** Runs {@code task} on the loop's thread. Any thread may call this. */
+    public void execute(Runnable task) {
+        tasks.add(task);
+        if (waiting) {
+            network.wakeUp();
+        }
+    }
+
+    /** Accepts connections on {@code endpoint} and passes those that authenticate to {@code acceptor}. */
+    public Network.Listener listen(Endpoint endpoint, ConnectionOptions options, Acceptor acceptor) {
+        return network.listen(endpoint, socket -> {
+            ServerHandshake handshake = new ServerHandshake(signer, getRandom(), acceptor);
+            handshake.sendChallenge(new Connection(this, socket, options, handshake));
+        });
+    }
+
+    /** Connects and authenticates. {@code handler} gets {@code onOpen} on success, and {@code onClose} in any case. */
+    public Connection connect(
+            Endpoint endpoint, ConnectionOptions options, Credentials credentials, ConnectionHandler handler) {
+        ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, handler);
+        return new Connection(this, network.connect(endpoint), options, handshake);
+    }
+
+    /**
+     * Runs until {@code stopCondition} holds.
+     *
+     * @param spinNs how long to keep polling after the last work before blocking; 0 unless the thread has its own core
+     */
+    public void runUntil(BooleanSupplier stopCondition, long spinNs) {
+        long lastWorkNs = refreshTime();
+        while (!stopCondition.getAsBoolean()) {
+            if (runOnce(nowNs - lastWorkNs <= spinNs ? 0 : MAX_WAIT_NS) > 0) {
+                lastWorkNs = nowNs;
+            }
+        }
+    }
+
+    /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
+    public int runOnce(long maxWaitNs) {
+        flushConnections();
+        int workCount = maxWaitNs > 0 ? waitForNetwork(maxWaitNs) : network.poll(0);
+        refreshTime();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+            workCount++;
+        }
+        while (getNextTimerDeadlineNs() <= nowNs) {
+            timers.remove().onDequeued(nowNs);
+        }
+        for (int index = 0; index < agents.size(); index++) {
+            workCount += agents.get(index).doWork(nowNs);
+        }
+        flushConnections();
+        return workCount;
+    }
+
+    /** Returns the monotonic time by which the loop must run even if no socket is ready, or {@code Long.MAX_VALUE}. */
+    public long getNextDeadlineNs() {
+        return tasks.isEmpty() && unflushedConnections.isEmpty() ? getNextTimerDeadlineNs() : nowNs;
+    }
+
+    @Override
+    public void close() {
+        platform.close();
+    }
+
+    long refreshTime() {
+        nowNs = clock.getMonotonicNs();
+        return nowNs;
+    }
+
+    FrameReader getFrameReader() {
+        return frameReader;
+    }
+
+    void scheduleFlush(Connection connection) {
+        unflushedConnections.add(connection);
+    }
+
+    private long getNextTimerDeadlineNs() {
+        Timer timer = timers.peek();
+        return timer == null ? Timer.NEVER : timer.getQueuedDeadlineNs();
+    }
+
+    private int waitForNetwork(long maxWaitNs) {
+        waiting = true;
+        int readyCount = network.poll(Math.max(0, Math.min(maxWaitNs, getNextDeadlineNs() - refreshTime())));
+        waiting = false;
+        return readyCount;
+    }
+
+    private void flushConnections() {
+        while (!unflushedConnections.isEmpty()) {
+            unflushedConnections.remove().runScheduledFlush();
+        }
+    }
+}

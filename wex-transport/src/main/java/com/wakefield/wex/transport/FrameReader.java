@@ -1,0 +1,65 @@
+package com.wakefield.wex.transport;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Splits the input of all connections of one event loop into frames. They share one read buffer, which stays in the CPU
+ * cache; a connection itself stores only an incomplete last frame.
+ */
+final class FrameReader {
+    private final Frame frame = new Frame();
+    private ByteBuffer byteBuffer = ByteBuffer.allocateDirect(0);
+    private final UnsafeBuffer buffer = new UnsafeBuffer(byteBuffer);
+
+    /** The bytes received so far of one connection's incomplete frame. */
+    static final class PartialFrame {
+        private byte[] bytes = new byte[0];
+        private int length;
+    }
+
+    /** Reads {@code socket} once and passes each complete frame to {@code connection}. */
+    void readFrames(Socket socket, PartialFrame partialFrame, Connection connection) throws IOException {
+        int capacity = connection.getMaxFrameLength();
+        if (byteBuffer.capacity() < capacity) {
+            byteBuffer = ByteBuffer.allocateDirect(capacity);
+            buffer.wrap(byteBuffer);
+        }
+        if (socket.read(byteBuffer.limit(capacity).position(partialFrame.length)) < 0) {
+            throw new EOFException("the peer closed the connection");
+        }
+        if (partialFrame.length > 0) {
+            buffer.putBytes(0, partialFrame.bytes, 0, partialFrame.length);
+        }
+        int limit = byteBuffer.position();
+        int offset = 0;
+        while (limit - offset >= Frame.HEADER_LENGTH && !connection.isClosed()) {
+            int length = frame.wrap(buffer, offset).getLength();
+            if (length < Frame.HEADER_LENGTH || length > connection.getMaxFrameLength()) {
+                throw new ProtocolException("frame length " + length + " is outside the range " + Frame.HEADER_LENGTH
+                        + " to " + connection.getMaxFrameLength());
+            }
+            if (length > limit - offset) {
+                break;
+            }
+            connection.dispatchFrame(frame);
+            offset += length;
+        }
+        savePartialFrame(partialFrame, offset, limit - offset);
+    }
+
+    private void savePartialFrame(PartialFrame partialFrame, int offset, int length) {
+        partialFrame.length = length;
+        if (length > 0) {
+            if (partialFrame.bytes.length < length) {
+                partialFrame.bytes = new byte[BitUtil.findNextPositivePowerOfTwo(length)];
+            }
+            buffer.getBytes(offset, partialFrame.bytes, 0, length);
+        }
+    }
+}

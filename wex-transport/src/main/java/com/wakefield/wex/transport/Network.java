@@ -1,0 +1,33 @@
+package com.wakefield.wex.transport;
+
+import java.util.function.Consumer;
+
+/** Non-blocking TCP for one thread. Every callback runs inside {@link #poll}. */
+public interface Network {
+    /** A listening socket. */
+    interface Listener extends AutoCloseable {
+        /** Returns the bound address, which has the assigned port if port 0 was requested. */
+        Endpoint getEndpoint();
+
+        @Override
+        void close();
+    }
+
+    /**
+     * Passes each socket accepted on {@code endpoint} to {@code acceptor}, which must set its handler or close it.
+     *
+     * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
+     */
+    Listener listen(Endpoint endpoint, Consumer<Socket> acceptor);
+
+    /** Starts to connect. If that fails, the socket becomes readable and {@link Socket#read} throws the cause. */
+    Socket connect(Endpoint endpoint);
+
+    /**
+     * Waits up to {@code timeoutNs} for a ready socket, runs the callbacks, and returns how many sockets were ready.
+     */
+    int poll(long timeoutNs);
+
+    /** Makes the current or next {@link #poll} return without waiting. Any thread may call this. */
+    void wakeUp();
+}

@@ -1,0 +1,24 @@
+package com.wakefield.wex.transport;
+
+/**
+ * A replica, gateway, publisher or relay. Its constructor attaches it to an {@link EventLoop}, which then drives it.
+ */
+public interface Node extends AutoCloseable {
+    /** What a running node currently is. Only replicas are {@code PRIMARY} or {@code BACKUP}. */
+    enum Role {
+        PRIMARY,
+        BACKUP,
+        RECOVERING,
+        UP
+    }
+
+    /** Returns the current role. Call this on the event loop's thread. */
+    Role getRole();
+
+    /** Returns whether the node is caught up and connected to all it depends on. Call this on the loop's thread. */
+    boolean isReady();
+
+    /** Releases files and native memory. Call this after closing the event loop. */
+    @Override
+    default void close() {}
+}

@@ -1,0 +1,21 @@
+package com.wakefield.wex.transport;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** Every source of nondeterminism of one {@link EventLoop}, apart from the {@link Disk}. */
+public interface Platform extends AutoCloseable {
+    Clock getClock();
+
+    Network getNetwork();
+
+    /** Returns the generator for nonces and jitter. */
+    RandomGenerator getRandom();
+
+    /** Returns an executor that runs blocking tasks outside the event loop, one at a time and in order. */
+    Executor createExecutor(String name);
+
+    /** Closes every socket, then waits for submitted tasks. */
+    @Override
+    void close();
+}

@@ -1,0 +1,62 @@
+package com.wakefield.wex.transport;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.AuthenticatedEncoder;
+import com.wakefield.wex.protocol.codec.ChallengeEncoder;
+import com.wakefield.wex.protocol.codec.ChallengeResponseDecoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import java.security.MessageDigest;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/** Handles an accepted connection until the client has answered the challenge. */
+final class ServerHandshake implements ConnectionHandler {
+    private final Signer signer;
+    private final Acceptor acceptor;
+    private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
+
+    ServerHandshake(Signer signer, RandomGenerator random, Acceptor acceptor) {
+        this.signer = signer;
+        this.acceptor = acceptor;
+        random.nextBytes(serverNonce);
+    }
+
+    void sendChallenge(Connection connection) {
+        connection
+                .append(new ChallengeEncoder())
+                .protocolVersion(Signer.PROTOCOL_VERSION)
+                .putServerNonce(serverNonce, 0, Signer.NONCE_LENGTH);
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+        if (frame.getType() != ChallengeResponseDecoder.TEMPLATE_ID) {
+            throw frame.createUnexpectedTypeException();
+        }
+        ChallengeResponseDecoder response = frame.decode(new ChallengeResponseDecoder());
+        if (!Signer.checkVersion(connection, response.protocolVersion())) {
+            return;
+        }
+        byte[] clientNonce = new byte[Signer.NONCE_LENGTH];
+        byte[] signature = new byte[Signer.SIGNATURE_LENGTH];
+        response.getClientNonce(clientNonce, 0, clientNonce.length);
+        response.getSignature(signature, 0, signature.length);
+        String username = response.username();
+        String password = acceptor.findPassword(username);
+        // An unknown username is signed too, so that the response time does not reveal which usernames exist.
+        byte[] expectedSignature = signer.sign(
+                Signer.CLIENT_LABEL, serverNonce, clientNonce, username, Objects.requireNonNullElse(password, "-"));
+        if (!MessageDigest.isEqual(expectedSignature, signature) || password == null) {
+            connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "unknown username or wrong password");
+            return;
+        }
+        byte[] serverSignature = signer.sign(Signer.SERVER_LABEL, serverNonce, clientNonce, username, password);
+        connection.append(new AuthenticatedEncoder()).putSignature(serverSignature, 0, Signer.SIGNATURE_LENGTH);
+        connection.completeHandshake(() -> acceptor.accept(connection, username));
+    }
+
+    @Override
+    public void onClose(Connection connection, DisconnectReason reason, String message) {
+        // The application has not seen this connection, so it has no state to release.
+    }
+}

@@ -1,0 +1,27 @@
+package com.wakefield.wex.transport;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** One end of a non-blocking TCP connection. Readiness is level-triggered. */
+public interface Socket {
+    /** Receives readiness events. */
+    interface Handler {
+        void onReadable();
+
+        void onWritable();
+    }
+
+    void setHandler(Handler handler);
+
+    /** Selects the events to report. A new socket reports only that it is readable. */
+    void setInterest(boolean readable, boolean writable);
+
+    /** Returns the number of bytes read, or -1 at the end of the stream. */
+    int read(ByteBuffer destination) throws IOException;
+
+    /** Returns the number of bytes written, which is 0 if the send buffer is full. */
+    int write(ByteBuffer source) throws IOException;
+
+    void close();
+}

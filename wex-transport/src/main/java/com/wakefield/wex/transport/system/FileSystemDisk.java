@@ -1,0 +1,83 @@
+package com.wakefield.wex.transport.system;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the file system. */
+public final class FileSystemDisk implements Disk {
+    private final Path directory;
+
+    /** Opens {@code directory}, and creates it if it does not exist. */
+    public FileSystemDisk(Path directory) {
+        this.directory = directory;
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw describeFailure("create", directory, e);
+        }
+    }
+
+    @Override
+    public DiskFile open(String name) {
+        return new FileSystemFile(directory.resolve(name));
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return Files.exists(directory.resolve(name));
+    }
+
+    @Override
+    public List<String> listFiles() {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        } catch (IOException e) {
+            throw describeFailure("list", directory, e);
+        }
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) {
+        try {
+            Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw describeFailure("rename", directory.resolve(sourceName), e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            Files.deleteIfExists(directory.resolve(name));
+        } catch (IOException e) {
+            throw describeFailure("delete", directory.resolve(name), e);
+        }
+    }
+
+    @Override
+    public void syncDirectory() {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw describeFailure("sync", directory, e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
+    static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {
+        return new UncheckedIOException("cannot " + operation + " " + path + ": " + cause, cause);
+    }
+}

@@ -1,0 +1,86 @@
+package com.wakefield.wex.transport.system;
+
+import com.wakefield.wex.transport.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.agrona.CloseHelper;
+
+/** A file of a {@link FileSystemDisk}. */
+final class FileSystemFile implements DiskFile {
+    private final Path path;
+    private final FileChannel channel;
+
+    FileSystemFile(Path path) {
+        this.path = path;
+        try {
+            channel = FileChannel.open(
+                    path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw FileSystemDisk.describeFailure("open", path, e);
+        }
+    }
+
+    @Override
+    public int read(ByteBuffer destination, long fileOffset) {
+        try {
+            int totalLength = 0;
+            while (destination.hasRemaining()) {
+                int length = channel.read(destination, fileOffset + totalLength);
+                if (length < 0) {
+                    break;
+                }
+                totalLength += length;
+            }
+            return totalLength;
+        } catch (IOException e) {
+            throw FileSystemDisk.describeFailure("read", path, e);
+        }
+    }
+
+    @Override
+    public void write(ByteBuffer source, long fileOffset) {
+        try {
+            long offset = fileOffset;
+            while (source.hasRemaining()) {
+                offset += channel.write(source, offset);
+            }
+        } catch (IOException e) {
+            throw FileSystemDisk.describeFailure("write", path, e);
+        }
+    }
+
+    @Override
+    public long getSize() {
+        try {
+            return channel.size();
+        } catch (IOException e) {
+            throw FileSystemDisk.describeFailure("get the size of", path, e);
+        }
+    }
+
+    @Override
+    public void truncate(long size) {
+        try {
+            channel.truncate(size);
+        } catch (IOException e) {
+            throw FileSystemDisk.describeFailure("truncate", path, e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            throw FileSystemDisk.describeFailure("sync", path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.quietClose(channel);
+    }
+}

@@ -1,0 +1,84 @@
+package com.wakefield.wex.transport.system;
+
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Socket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+
+/** TCP through a {@link Selector}. */
+final class NioNetwork implements Network {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final Selector selector;
+    private final ArrayDeque<NioSocket> failedSockets = new ArrayDeque<>();
+
+    NioNetwork() {
+        try {
+            selector = Selector.open();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open a selector", e);
+        }
+    }
+
+    @Override
+    public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
+        try {
+            return new NioListener(selector, endpoint, acceptor);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot listen on " + endpoint + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public Socket connect(Endpoint endpoint) {
+        NioSocket socket = new NioSocket();
+        if (!socket.connect(selector, endpoint)) {
+            failedSockets.add(socket);
+        }
+        return socket;
+    }
+
+    @Override
+    public int poll(long timeoutNs) {
+        int failedCount = failedSockets.size();
+        for (int index = 0; index < failedCount; index++) {
+            failedSockets.remove().reportFailure();
+        }
+        try {
+            if (timeoutNs == 0 || failedCount > 0) {
+                return failedCount + selector.selectNow(NioNetwork::dispatchKey);
+            }
+            return selector.select(NioNetwork::dispatchKey, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException("select failed", e);
+        }
+    }
+
+    @Override
+    public void wakeUp() {
+        selector.wakeup();
+    }
+
+    void close() {
+        if (selector.isOpen()) {
+            selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
+            CloseHelper.quietClose(selector);
+        }
+    }
+
+    private static void dispatchKey(SelectionKey key) {
+        ((Runnable) key.attachment()).run();
+    }
+
+    static InetSocketAddress resolve(Endpoint endpoint) throws IOException {
+        return new InetSocketAddress(InetAddress.getByName(endpoint.host()), endpoint.port());
+    }
+}

@@ -1,0 +1,63 @@
+package com.wakefield.wex.transport.system;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Platform;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/** The operating system's clock, sockets and threads. */
+public final class SystemPlatform implements Platform {
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+    private final Clock clock = new SystemClock();
+    private final NioNetwork network = new NioNetwork();
+    private final SecureRandom random = new SecureRandom();
+    private final List<ExecutorService> executors = new ArrayList<>();
+
+    @Override
+    public Clock getClock() {
+        return clock;
+    }
+
+    @Override
+    public Network getNetwork() {
+        return network;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public Executor createExecutor(String name) {
+        ExecutorService executor = Executors.newSingleThreadExecutor(task -> {
+            Thread thread = new Thread(task, name);
+            thread.setDaemon(true);
+            return thread;
+        });
+        executors.add(executor);
+        return executor;
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        executors.forEach(ExecutorService::shutdown);
+        try {
+            for (ExecutorService executor : executors) {
+                executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
