@@ -1,7 +1,7 @@
 package com.wakefield.wex.config;
 
 /**
- * The tunable values of the cluster file.
+ * The tunable values of the cluster file. Each component is an optional key of its settings table, in snake case.
  *
  * @param syncBeforeAck whether a journal counts as a copy only after fdatasync
  * @param snapshotIntervalBytes the journal growth between snapshots
@@ -10,4 +10,15 @@ package com.wakefield.wex.config;
 public record ClusterSettings(
         boolean syncBeforeAck, ReplyPolicy replyPolicy, long snapshotIntervalBytes, int maxOpenOrdersPerSession) {
     public static final ClusterSettings DEFAULTS = new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, 4_000_000);
+
+    public ClusterSettings {
+        requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
+        requirePositive("max_open_orders_per_session", maxOpenOrdersPerSession);
+    }
+
+    private static void requirePositive(String key, long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException(key + " = " + value + " must be above 0");
+        }
+    }
 }

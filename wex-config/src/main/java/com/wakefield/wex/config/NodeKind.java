@@ -1,9 +1,29 @@
 package com.wakefield.wex.config;
 
+import java.util.List;
+
 /** The kinds of node in a cluster. */
 public enum NodeKind {
     REPLICA,
     GATEWAY,
     PUBLISHER,
-    RELAY
+    RELAY;
+
+    /** Returns the services for which a node of this kind needs a port. */
+    public List<Service> getServices() {
+        return switch (this) {
+            case REPLICA -> List.of(Service.REPLICATION, Service.LINK, Service.HTTP);
+            case GATEWAY -> List.of(Service.ORDER, Service.HTTP);
+            case PUBLISHER, RELAY -> List.of(Service.FEED, Service.HTTP);
+        };
+    }
+
+    public boolean hasPartition() {
+        return this == REPLICA || this == PUBLISHER;
+    }
+
+    /** Returns whether an order's acknowledgement waits for nodes of this kind. */
+    public boolean isOnOrderPath() {
+        return this == REPLICA || this == GATEWAY;
+    }
 }

@@ -1,0 +1,98 @@
+package com.wakefield.wex.config;
+
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+
+/**
+ * The directory that defines a cluster and holds the logs and pid files of its local nodes. Opening it reads only the
+ * cluster file, which is all that managing processes needs.
+ */
+public record ClusterDirectory(Path path, ClusterFile clusterFile) {
+    private static final String SECRET_FILE_NAME = "cluster.secret";
+    private static final int MIN_SECRET_LENGTH = 16;
+
+    public ClusterDirectory {
+        path = path.toAbsolutePath();
+    }
+
+    /** Reads and validates every file of the directory {@code path}, or throws an {@link InputException}. */
+    public static ClusterConfig load(Path path) {
+        return open(path).loadConfig();
+    }
+
+    public static boolean exists(Path path) {
+        return Files.exists(path.resolve(ClusterFile.NAME));
+    }
+
+    public static ClusterDirectory open(Path path) {
+        if (!exists(path)) {
+            throw new InputException(
+                    path.resolve(ClusterFile.NAME),
+                    "no such file; 'wex cluster start' or 'wex cluster plan' creates it");
+        }
+        return new ClusterDirectory(path, ClusterFile.read(path.resolve(ClusterFile.NAME)));
+    }
+
+    /** Writes a new cluster's files, with balanced {@code listings} and random credentials. It overwrites nothing. */
+    public static ClusterDirectory create(
+            Path path, ClusterFile clusterFile, List<Listing> listings, int sessionCount) {
+        for (String name : List.of(ClusterFile.NAME, SymbolsFile.NAME, CredentialsFile.NAME, SECRET_FILE_NAME)) {
+            if (Files.exists(path.resolve(name))) {
+                throw new InputException(
+                        path.resolve(name),
+                        "a new cluster would overwrite this file; move it or choose another directory");
+            }
+        }
+        SecureRandom random = new SecureRandom();
+        List<Account> accounts = Accounts.generate(sessionCount, random);
+        int partitionCount = NodeCounts.of(clusterFile.nodes()).partitions();
+        FileSystemDisk disk = new FileSystemDisk(path);
+        SymbolsFile.write(path.resolve(SymbolsFile.NAME), Listings.assignPartitions(listings, partitionCount));
+        CredentialsFile.write(path.resolve(CredentialsFile.NAME), accounts);
+        TextFiles.writeSecret(
+                path.resolve(SECRET_FILE_NAME), Accounts.generatePassword(Accounts.PASSWORD_LENGTH, random) + "\n");
+        clusterFile.write(path.resolve(ClusterFile.NAME));
+        disk.syncDirectory();
+        return new ClusterDirectory(path, clusterFile);
+    }
+
+    /** Reads the reference data and the secrets. */
+    public ClusterConfig loadConfig() {
+        int partitionCount = NodeCounts.of(getNodes()).partitions();
+        return new ClusterConfig(
+                clusterFile.tradingDay(),
+                clusterFile.settings(),
+                getNodes(),
+                SymbolsFile.readAssigned(path.resolve(SymbolsFile.NAME), partitionCount),
+                CredentialsFile.read(path.resolve(CredentialsFile.NAME)),
+                readSecret());
+    }
+
+    public List<NodeConfig> getNodes() {
+        return clusterFile.nodes();
+    }
+
+    public Path getDataDirectory(NodeConfig node) {
+        return path.resolve(clusterFile.dataRoot()).resolve(node.name());
+    }
+
+    public Path getLogFile(NodeConfig node) {
+        return path.resolve("logs").resolve(node.name() + ".log");
+    }
+
+    public Path getPidFile(NodeConfig node) {
+        return path.resolve("run").resolve(node.name() + ".pid");
+    }
+
+    private String readSecret() {
+        Path file = path.resolve(SECRET_FILE_NAME);
+        String secret = TextFiles.read(file).strip();
+        if (secret.length() < MIN_SECRET_LENGTH) {
+            throw new InputException(file, 1, "the secret must have at least " + MIN_SECRET_LENGTH + " characters");
+        }
+        return secret;
+    }
+}

@@ -1,0 +1,71 @@
+package com.wakefield.wex.config;
+
+import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
+
+import java.nio.file.Path;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import org.tomlj.Toml;
+
+/**
+ * The content of cluster.toml.
+ *
+ * @param tradingDay YYYYMMDD
+ * @param dataRoot the parent of the nodes' data directories; a relative path starts at the cluster directory
+ */
+public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings settings, List<NodeConfig> nodes) {
+    public static final String NAME = "cluster.toml";
+    public static final Path DEFAULT_DATA_ROOT = Path.of("data");
+
+    private static final int VERSION = 1;
+
+    public ClusterFile {
+        nodes = List.copyOf(nodes);
+    }
+
+    /** Reads and validates {@code file}, or throws an {@link InputException}. */
+    public static ClusterFile read(Path file) {
+        TomlSection root = TomlSection.parse(file);
+        int version = root.getInt("version", 1, Integer.MAX_VALUE);
+        if (version != VERSION) {
+            throw root.createError("version", "version " + version + " is not supported; expected " + VERSION);
+        }
+        ClusterFile clusterFile = new ClusterFile(
+                readTradingDay(root),
+                root.hasKey("data_root")
+                        ? root.convertValue("data_root", () -> Path.of(root.getString("data_root")))
+                        : DEFAULT_DATA_ROOT,
+                root.hasKey("settings") ? SettingsTable.read(root.getTable("settings")) : ClusterSettings.DEFAULTS,
+                NodeTables.read(root));
+        root.rejectUnknownKeys();
+        return clusterFile;
+    }
+
+    public void write(Path file) {
+        StringBuilder text = new StringBuilder()
+                .append("version = " + VERSION + "\n")
+                .append("trading_day = " + tradingDay + "\n")
+                .append("data_root = \"" + Toml.tomlEscape(dataRoot.toString()) + "\"\n")
+                .append("\n[settings]\n" + SettingsTable.format(settings));
+        nodes.forEach(node -> text.append('\n').append(NodeTables.format(node)));
+        TextFiles.write(file, text);
+    }
+
+    /** Returns the node called {@code name}, or throws an IllegalArgumentException. */
+    public NodeConfig getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(NAME + " has no node named '" + name + "'"));
+    }
+
+    private static int readTradingDay(TomlSection root) {
+        int tradingDay = root.getInt("trading_day", 1970_01_01, 9999_12_31);
+        try {
+            BASIC_ISO_DATE.parse(Integer.toString(tradingDay));
+        } catch (DateTimeParseException e) {
+            throw root.createError("trading_day", "trading_day = " + tradingDay + " must be a date as YYYYMMDD");
+        }
+        return tradingDay;
+    }
+}

@@ -1,0 +1,69 @@
+package com.wakefield.wex.config;
+
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.transport.Credentials;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.commons.csv.CSVFormat;
+
+/** credentials.csv: one {@link Account} a row. */
+public final class CredentialsFile {
+    public static final String NAME = "credentials.csv";
+
+    private static final String[] COLUMNS = {"session", "member", "protocol", "username", "password"};
+
+    private CredentialsFile() {}
+
+    public static List<Account> read(Path file) {
+        List<Account> accounts = new ArrayList<>();
+        Map<String, Long> lineNumbers = new HashMap<>();
+        try (CsvReader csv = CsvReader.open(file, COLUMNS)) {
+            while (csv.nextRow()) {
+                Account account = readAccount(csv);
+                String username = account.credentials().username().toLowerCase(Locale.ROOT);
+                for (String key : List.of("session " + account.session(), "username " + username)) {
+                    Long firstLineNumber = lineNumbers.put(key, csv.getLineNumber());
+                    if (firstLineNumber != null) {
+                        throw csv.createError(key + " is already used on line " + firstLineNumber);
+                    }
+                }
+                accounts.add(account);
+            }
+        }
+        return accounts;
+    }
+
+    static void write(Path file, List<Account> accounts) {
+        StringBuilder text = new StringBuilder(String.join(",", COLUMNS)).append('\n');
+        for (Account account : accounts) {
+            String row = CSVFormat.DEFAULT.format(
+                    account.session(),
+                    account.member(),
+                    EnumNames.format(account.protocol()),
+                    account.credentials().username(),
+                    account.credentials().password());
+            text.append(row).append('\n');
+        }
+        TextFiles.writeSecret(file, text);
+    }
+
+    private static Account readAccount(CsvReader csv) {
+        int session = csv.getInt(csv.findColumn("session"), 1, MarketRules.MAX_SESSION);
+        String member = csv.getRequiredText(csv.findColumn("member"));
+        AccessProtocol protocol = csv.getEnum(csv.findColumn("protocol"), AccessProtocol.values());
+        String password = csv.getRequiredText(csv.findColumn("password"));
+        Credentials credentials =
+                csv.parseValue(csv.findColumn("username"), username -> new Credentials(username, password));
+        if (protocol == AccessProtocol.ITCH
+                && (credentials.username().length() > Accounts.MAX_ITCH_USERNAME_LENGTH
+                        || password.length() > Accounts.MAX_ITCH_PASSWORD_LENGTH)) {
+            throw csv.createError("an itch username has at most " + Accounts.MAX_ITCH_USERNAME_LENGTH
+                    + " characters and an itch password at most " + Accounts.MAX_ITCH_PASSWORD_LENGTH);
+        }
+        return new Account(session, member, protocol, credentials);
+    }
+}

@@ -1,0 +1,61 @@
+package com.wakefield.wex.config;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingInt;
+
+import com.wakefield.wex.protocol.MarketRules;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The size of a cluster.
+ *
+ * @param relaysPerTier starting with the tier that follows the publishers
+ */
+public record NodeCounts(int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier) {
+    public static final int REPLICAS_PER_PARTITION = 3;
+
+    private static final int MAX_COUNT = 10_000;
+
+    public NodeCounts {
+        relaysPerTier = List.copyOf(relaysPerTier);
+        requireRange("partitions", partitions, 1, MarketRules.MAX_PARTITION_COUNT);
+        requireRange("gateways", gateways, 1, MAX_COUNT);
+        requireRange("publishers per partition", publishersPerPartition, relaysPerTier.isEmpty() ? 0 : 1, MAX_COUNT);
+        relaysPerTier.forEach(count -> requireRange("relays in a tier", count, 1, MAX_COUNT));
+    }
+
+    /** Returns the counts for a cluster that shares one machine with its clients. */
+    public static NodeCounts forCores(int coreCount) {
+        int copyCount = coreCount < 8 ? 1 : 2;
+        return new NodeCounts(2, Math.max(2, Math.min(16, coreCount / 4)), copyCount, List.of(copyCount));
+    }
+
+    /** Returns the counts for small machines, of which a partition with its share of the other nodes takes eight. */
+    public static NodeCounts forHosts(int hostCount) {
+        int partitions = Math.max(1, Math.min(16, hostCount / 8));
+        return new NodeCounts(partitions, 2 * partitions, 2, List.of(Math.max(2, partitions)));
+    }
+
+    /** Counts the nodes of a valid cluster file. */
+    public static NodeCounts of(List<NodeConfig> nodes) {
+        Map<NodeKind, Integer> kindCounts = nodes.stream().collect(groupingBy(NodeConfig::kind, summingInt(node -> 1)));
+        Map<Integer, Integer> tierCounts = nodes.stream()
+                .filter(node -> node.kind() == NodeKind.RELAY)
+                .collect(groupingBy(NodeConfig::tier, TreeMap::new, summingInt(node -> 1)));
+        int partitions = kindCounts.getOrDefault(NodeKind.REPLICA, 0) / REPLICAS_PER_PARTITION;
+        return new NodeCounts(
+                partitions,
+                kindCounts.getOrDefault(NodeKind.GATEWAY, 0),
+                kindCounts.getOrDefault(NodeKind.PUBLISHER, 0) / partitions,
+                List.copyOf(tierCounts.values()));
+    }
+
+    private static void requireRange(String name, int count, int min, int max) {
+        if (count < min || count > max) {
+            throw new IllegalArgumentException(
+                    "the number of " + name + " is " + count + "; it must be from " + min + " to " + max);
+        }
+    }
+}

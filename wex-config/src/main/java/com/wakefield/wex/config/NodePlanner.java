@@ -1,0 +1,89 @@
+package com.wakefield.wex.config;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives each node of a new cluster a name, a host and ports. */
+public final class NodePlanner {
+    private final List<NodeConfig> nodes = new ArrayList<>();
+    private List<Host> candidateHosts;
+    private int nextPort;
+
+    private record Host(String name, List<NodeConfig> nodes) {
+        /** Counts the nodes that would fail together with a new node of the same kind and partition. */
+        long countPeers(NodeKind kind, int partition) {
+            return nodes.stream()
+                    .filter(node -> kind.hasPartition() && node.kind() == kind && node.partition() == partition)
+                    .count();
+        }
+    }
+
+    private NodePlanner(List<String> hosts, int basePort) {
+        this.candidateHosts =
+                hosts.stream().map(name -> new Host(name, new ArrayList<>())).toList();
+        this.nextPort = basePort;
+    }
+
+    /**
+     * Spreads nodes over {@code hosts}, with consecutive ports from {@code basePort}. Given three hosts, no two
+     * replicas of a partition share one. Given more hosts than replicas and gateways, each of those has its own, and
+     * the market data nodes share the rest.
+     */
+    public static List<NodeConfig> planNodes(NodeCounts counts, List<String> hosts, int basePort) {
+        NodePlanner planner = new NodePlanner(hosts, basePort);
+        planner.addPartitionNodes(NodeKind.REPLICA, counts.partitions(), NodeCounts.REPLICAS_PER_PARTITION);
+        for (int index = 0; index < counts.gateways(); index++) {
+            planner.addNode("gateway-" + index, NodeKind.GATEWAY, NodeConfig.NO_PARTITION, 0);
+        }
+        planner.preferUnusedHosts();
+        planner.addPartitionNodes(NodeKind.PUBLISHER, counts.partitions(), counts.publishersPerPartition());
+        for (int tier = 1; tier <= counts.relaysPerTier().size(); tier++) {
+            for (int index = 0; index < counts.relaysPerTier().get(tier - 1); index++) {
+                planner.addNode("relay-" + tier + "-" + index, NodeKind.RELAY, NodeConfig.NO_PARTITION, tier);
+            }
+        }
+        planner.nodes.sort(comparing(NodeConfig::kind).thenComparingInt(NodeConfig::partition));
+        return planner.nodes;
+    }
+
+    /** Adds every partition's first node before any second one, which spreads the initial primaries over the hosts. */
+    private void addPartitionNodes(NodeKind kind, int partitionCount, int nodesPerPartition) {
+        for (int index = 0; index < nodesPerPartition; index++) {
+            for (int partition = 0; partition < partitionCount; partition++) {
+                addNode(EnumNames.format(kind) + "-" + partition + "-" + index, kind, partition, 0);
+            }
+        }
+    }
+
+    private void preferUnusedHosts() {
+        List<Host> unusedHosts =
+                candidateHosts.stream().filter(host -> host.nodes.isEmpty()).toList();
+        if (!unusedHosts.isEmpty()) {
+            candidateHosts = unusedHosts;
+        }
+    }
+
+    private void addNode(String name, NodeKind kind, int partition, int tier) {
+        Map<Service, Integer> ports = new EnumMap<>(Service.class);
+        for (Service service : kind.getServices()) {
+            if (nextPort < 1 || nextPort > NodeTables.MAX_PORT) {
+                throw new IllegalArgumentException("node " + name + " would get port " + nextPort + ", outside 1 to "
+                        + NodeTables.MAX_PORT + "; choose another base port");
+            }
+            ports.put(service, nextPort++);
+        }
+        Host host = Collections.min(
+                candidateHosts,
+                comparingLong((Host candidate) -> candidate.countPeers(kind, partition))
+                        .thenComparingInt(candidate -> candidate.nodes.size()));
+        NodeConfig node = new NodeConfig(name, kind, host.name, ports, partition, tier, 1);
+        host.nodes.add(node);
+        nodes.add(node);
+    }
+}

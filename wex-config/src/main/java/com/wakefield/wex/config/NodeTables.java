@@ -1,0 +1,122 @@
+package com.wakefield.wex.config;
+
+import static java.util.stream.Collectors.joining;
+
+import com.wakefield.wex.protocol.MarketRules;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads, validates and formats the {@code [[node]]} tables of the cluster file. */
+final class NodeTables {
+    static final int MAX_PORT = 65_535;
+
+    /** A node's name is also a file name and the username of its links. */
+    private static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,31}";
+
+    private NodeTables() {}
+
+    static List<NodeConfig> read(TomlSection root) {
+        List<TomlSection> sections = root.getTables("node");
+        List<NodeConfig> nodes = sections.stream().map(NodeTables::readNode).toList();
+        Map<String, Integer> lineNumbers = new HashMap<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            NodeConfig node = nodes.get(index);
+            TomlSection section = sections.get(index);
+            requireUnique(section, "name", "name " + node.name(), lineNumbers);
+            for (Service service : node.ports().keySet()) {
+                requireUnique(section, "ports", "endpoint " + node.getEndpoint(service), lineNumbers);
+            }
+            requireUpstreamNodes(section, node, nodes);
+        }
+        for (NodeKind kind : List.of(NodeKind.REPLICA, NodeKind.GATEWAY)) {
+            if (nodes.stream().noneMatch(node -> node.kind() == kind)) {
+                throw root.createError("node", "the cluster has no node of kind " + EnumNames.format(kind));
+            }
+        }
+        return nodes;
+    }
+
+    static String format(NodeConfig node) {
+        String ports = node.ports().entrySet().stream()
+                .map(entry -> EnumNames.format(entry.getKey()) + " = " + entry.getValue())
+                .collect(joining(", "));
+        return "[[node]]\n"
+                + ("name = \"" + node.name() + "\"\n")
+                + ("kind = \"" + EnumNames.format(node.kind()) + "\"\n")
+                + (node.kind().hasPartition() ? "partition = " + node.partition() + "\n" : "")
+                + (node.kind() == NodeKind.RELAY ? "tier = " + node.tier() + "\n" : "")
+                + (node.generation() > 1 ? "generation = " + node.generation() + "\n" : "")
+                + ("host = \"" + node.host() + "\"\n")
+                + ("ports = { " + ports + " }\n");
+    }
+
+    private static NodeConfig readNode(TomlSection section) {
+        String name = section.getString("name");
+        if (!name.matches(NAME_PATTERN)) {
+            throw section.createError("name", "name '" + name + "' must match " + NAME_PATTERN);
+        }
+        NodeKind kind =
+                section.convertValue("kind", () -> EnumNames.parse(section.getString("kind"), NodeKind.values()));
+        boolean hasGeneration = kind == NodeKind.REPLICA && section.hasKey("generation");
+        NodeConfig node = new NodeConfig(
+                name,
+                kind,
+                section.convertValue("host", () -> HostsFile.parseHost(section.getString("host"))),
+                readPorts(section.getTable("ports"), kind),
+                kind.hasPartition()
+                        ? section.getInt("partition", 0, MarketRules.MAX_PARTITION_COUNT - 1)
+                        : NodeConfig.NO_PARTITION,
+                kind == NodeKind.RELAY ? section.getInt("tier", 1, Integer.MAX_VALUE) : 0,
+                hasGeneration ? section.getInt("generation", 1, Integer.MAX_VALUE) : 1);
+        section.rejectUnknownKeys();
+        return node;
+    }
+
+    private static Map<Service, Integer> readPorts(TomlSection section, NodeKind kind) {
+        Map<Service, Integer> ports = new EnumMap<>(Service.class);
+        for (Service service : kind.getServices()) {
+            ports.put(service, section.getInt(EnumNames.format(service), 1, MAX_PORT));
+        }
+        section.rejectUnknownKeys();
+        return ports;
+    }
+
+    private static void requireUnique(TomlSection section, String key, String value, Map<String, Integer> lineNumbers) {
+        Integer firstLineNumber = lineNumbers.put(value, section.getLineNumber(key));
+        if (firstLineNumber != null) {
+            throw section.createError(key, value + " is already used on line " + firstLineNumber);
+        }
+    }
+
+    private static void requireUpstreamNodes(TomlSection section, NodeConfig node, List<NodeConfig> nodes) {
+        if (node.kind().hasPartition()) {
+            // Checking the previous partition too rules out gaps in the numbering.
+            for (int partition = Math.max(0, node.partition() - 1); partition <= node.partition(); partition++) {
+                long replicaCount = countNodes(nodes, NodeKind.REPLICA, partition);
+                if (replicaCount != NodeCounts.REPLICAS_PER_PARTITION) {
+                    throw section.createError(
+                            "partition",
+                            "partition " + partition + " has " + replicaCount + " replicas; expected "
+                                    + NodeCounts.REPLICAS_PER_PARTITION);
+                }
+            }
+            boolean hasRelays = nodes.stream().anyMatch(other -> other.kind() == NodeKind.RELAY);
+            if (hasRelays && countNodes(nodes, NodeKind.PUBLISHER, node.partition()) == 0) {
+                throw section.createError(
+                        "partition", "partition " + node.partition() + " has no publisher for the relays to follow");
+            }
+        }
+        if (node.tier() > 1 && nodes.stream().noneMatch(other -> other.tier() == node.tier() - 1)) {
+            throw section.createError(
+                    "tier", "relay " + node.name() + " has no parent: tier " + (node.tier() - 1) + " has no relay");
+        }
+    }
+
+    private static long countNodes(List<NodeConfig> nodes, NodeKind kind, int partition) {
+        return nodes.stream()
+                .filter(node -> node.kind() == kind && node.partition() == partition)
+                .count();
+    }
+}

@@ -1,0 +1,95 @@
+package com.wakefield.wex.config;
+
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import org.apache.commons.csv.CSVFormat;
+
+/** symbols.csv: {@code symbol,reference_price}, optionally {@code weight}, and in a cluster also {@code partition}. */
+public final class SymbolsFile {
+    public static final String NAME = "symbols.csv";
+
+    private SymbolsFile() {}
+
+    /** Reads a user's or a workload's file. Partitions are unassigned; without a weight column every weight is 1. */
+    public static List<Listing> read(Path file) {
+        try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price")) {
+            return readRows(file, csv, () -> NodeConfig.NO_PARTITION);
+        }
+    }
+
+    /** Writes {@code listings}, with a partition column if they are assigned to partitions. */
+    public static void write(Path file, List<Listing> listings) {
+        boolean assigned = listings.stream().anyMatch(listing -> listing.partition() != NodeConfig.NO_PARTITION);
+        StringBuilder text = new StringBuilder("symbol,reference_price,weight" + (assigned ? ",partition\n" : "\n"));
+        for (Listing listing : listings) {
+            String weight =
+                    BigDecimal.valueOf(listing.weight()).stripTrailingZeros().toPlainString();
+            text.append(CSVFormat.DEFAULT.format(listing.symbol(), Prices.format(listing.referencePrice()), weight))
+                    .append(assigned ? "," + listing.partition() + "\n" : "\n");
+        }
+        TextFiles.write(file, text);
+    }
+
+    /** Reads a cluster's file, which assigns every symbol to one of {@code partitionCount} partitions. */
+    static List<Listing> readAssigned(Path file, int partitionCount) {
+        try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price", "partition")) {
+            int partitionColumn = csv.findColumn("partition");
+            return readRows(file, csv, () -> csv.getInt(partitionColumn, 0, partitionCount - 1));
+        }
+    }
+
+    private static List<Listing> readRows(Path file, CsvReader csv, IntSupplier partitionReader) {
+        int symbolColumn = csv.findColumn("symbol");
+        int priceColumn = csv.findColumn("reference_price");
+        int weightColumn = csv.findColumn("weight");
+        List<Listing> listings = new ArrayList<>();
+        Map<String, Long> lineNumbers = new HashMap<>();
+        while (csv.nextRow()) {
+            String symbol = csv.parseValue(symbolColumn, SymbolsFile::parseSymbol);
+            Long firstLineNumber = lineNumbers.put(symbol, csv.getLineNumber());
+            if (firstLineNumber != null) {
+                throw csv.createError("symbol " + symbol + " is already listed on line " + firstLineNumber);
+            }
+            int price = csv.parseValue(priceColumn, SymbolsFile::parseReferencePrice);
+            double weight =
+                    weightColumn == CsvReader.NO_COLUMN ? 1 : csv.parseValue(weightColumn, SymbolsFile::parseWeight);
+            listings.add(new Listing(symbol, price, weight, partitionReader.getAsInt()));
+        }
+        if (listings.stream().noneMatch(listing -> listing.weight() > 0)) {
+            throw new InputException(file, "expected at least one symbol with a weight above 0");
+        }
+        return listings;
+    }
+
+    /** The rule on the first character keeps a spreadsheet from reading an exported symbol as a formula. */
+    private static String parseSymbol(String text) {
+        String symbol = Symbols.decode(Symbols.encode(text));
+        if (!Character.isLetterOrDigit(symbol.charAt(0))) {
+            throw new IllegalArgumentException("symbol '" + symbol + "' must start with a letter or a digit");
+        }
+        return symbol;
+    }
+
+    private static int parseReferencePrice(String text) {
+        int price = Prices.parse(text);
+        if (!Prices.isValid(price)) {
+            throw new IllegalArgumentException("price '" + text + "' must be from 0.0001 to "
+                    + Prices.format(Prices.MAX_PRICE) + ", in whole cents from 1.00 up");
+        }
+        return price;
+    }
+
+    private static double parseWeight(String text) {
+        if (!text.matches("(\\d{1,18}(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d{1,2})?")) {
+            throw new IllegalArgumentException("'" + text + "' must be a decimal number of at least 0, such as 0.027");
+        }
+        return Double.parseDouble(text);
+    }
+}
