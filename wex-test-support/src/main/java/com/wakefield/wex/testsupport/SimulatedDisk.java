@@ -1,0 +1,212 @@
+package com.wakefield.wex.testsupport;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A directory in memory. A power loss keeps a random subset of its unsynced sectors and directory operations. */
+public final class SimulatedDisk implements Disk {
+    /** The message of the exception that a write past the capacity throws. */
+    public static final String DISK_FULL_MESSAGE = "No space left on device";
+
+    /** A copy of all files at one instant. */
+    public static final class Image {
+        private final Map<String, FileContent> files = new TreeMap<>();
+
+        private Image() {}
+    }
+
+    private final Simulation simulation;
+    private final String description;
+    private final Map<String, FileContent> files = new TreeMap<>();
+    private final Map<String, FileContent> syncedFiles = new TreeMap<>();
+    private final List<Consumer<Map<String, FileContent>>> unsyncedOperations = new ArrayList<>();
+    private long capacityBytes = Long.MAX_VALUE;
+    private long latencyNs;
+
+    SimulatedDisk(Simulation simulation, String description) {
+        this.simulation = simulation;
+        this.description = description;
+    }
+
+    @Override
+    public DiskFile open(String name) {
+        if (!exists(name)) {
+            FileContent content = new FileContent();
+            modifyDirectory(directory -> directory.put(name, content));
+        }
+        return new Handle(getContent(name));
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return files.containsKey(name);
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) {
+        FileContent content = getContent(sourceName);
+        modifyDirectory(directory -> {
+            directory.values().remove(content);
+            directory.put(targetName, content);
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        modifyDirectory(directory -> directory.remove(name));
+    }
+
+    @Override
+    public void syncDirectory() {
+        simulation.beginSystemCall(latencyNs);
+        unsyncedOperations.forEach(operation -> operation.accept(syncedFiles));
+        unsyncedOperations.clear();
+    }
+
+    /** Makes each modification and sync block the calling thread for {@code latencyNs}. */
+    public void setLatencyNs(long latencyNs) {
+        this.latencyNs = latencyNs;
+    }
+
+    /** Makes a write fail, after storing the part that fits, if it takes the total file size past {@code byteCount}. */
+    public void setCapacityBytes(long byteCount) {
+        capacityBytes = byteCount;
+    }
+
+    public long getUsedBytes() {
+        return files.values().stream().mapToLong(FileContent::getSize).sum();
+    }
+
+    /** Inverts bit {@code bitIndex} (0 to 7) of the byte at {@code fileOffset} of the file {@code name}. */
+    public void flipBit(String name, long fileOffset, int bitIndex) {
+        getContent(name).flipBit(fileOffset, bitIndex);
+    }
+
+    public Image createImage() {
+        Image image = new Image();
+        files.forEach((name, content) -> image.files.put(name, content.copy()));
+        return image;
+    }
+
+    /** Replaces all files with those of {@code image}. No running process may be using the disk. */
+    public void restoreImage(Image image) {
+        syncedFiles.clear();
+        image.files.forEach((name, content) -> syncedFiles.put(name, content.copy()));
+        revertDirectory();
+    }
+
+    /** Deletes all files. No running process may be using the disk. */
+    public void wipe() {
+        restoreImage(new Image());
+    }
+
+    @Override
+    public String toString() {
+        return description;
+    }
+
+    void losePower() {
+        RandomGenerator random = simulation.getRandom();
+        double lossProbability = random.nextBoolean() ? 1 : random.nextDouble();
+        for (Consumer<Map<String, FileContent>> operation : unsyncedOperations) {
+            if (random.nextDouble() >= lossProbability) {
+                operation.accept(syncedFiles);
+            }
+        }
+        revertDirectory();
+        files.values().forEach(content -> content.losePower(random, lossProbability));
+    }
+
+    private void revertDirectory() {
+        unsyncedOperations.clear();
+        files.clear();
+        files.putAll(syncedFiles);
+    }
+
+    private void modifyDirectory(Consumer<Map<String, FileContent>> operation) {
+        simulation.beginSystemCall(latencyNs);
+        operation.accept(files);
+        unsyncedOperations.add(operation);
+    }
+
+    private FileContent getContent(String name) {
+        FileContent content = files.get(name);
+        if (content == null) {
+            throw new UncheckedIOException(new NoSuchFileException(description + "/" + name));
+        }
+        return content;
+    }
+
+    private final class Handle implements DiskFile {
+        private final FileContent content;
+        private boolean closed;
+
+        Handle(FileContent content) {
+            this.content = content;
+        }
+
+        @Override
+        public int read(ByteBuffer destination, long fileOffset) {
+            return getOpenContent().read(destination, fileOffset);
+        }
+
+        @Override
+        public void write(ByteBuffer source, long fileOffset) {
+            simulation.beginSystemCall(latencyNs);
+            long length = source.remaining();
+            if (capacityBytes != Long.MAX_VALUE) {
+                long maxSize = content.getSize() + Math.max(0, capacityBytes - getUsedBytes());
+                length = Math.max(0, Math.min(length, maxSize - fileOffset));
+            }
+            getOpenContent().write(source, fileOffset, (int) length);
+            if (source.hasRemaining()) {
+                throw new UncheckedIOException(DISK_FULL_MESSAGE, new IOException(DISK_FULL_MESSAGE));
+            }
+        }
+
+        @Override
+        public long getSize() {
+            return getOpenContent().getSize();
+        }
+
+        @Override
+        public void truncate(long size) {
+            simulation.beginSystemCall(latencyNs);
+            getOpenContent().truncate(size);
+        }
+
+        @Override
+        public void sync() {
+            simulation.beginSystemCall(latencyNs);
+            getOpenContent().sync();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private FileContent getOpenContent() {
+            if (closed) {
+                throw new UncheckedIOException(new ClosedChannelException());
+            }
+            return content;
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package com.wakefield.wex.testsupport;
+
+import java.util.random.RandomGenerator;
+
+/** One direction of the network path between two hosts. */
+public final class SimulatedLink {
+    private static final long DEFAULT_LATENCY_NS = 100_000;
+
+    private boolean blocked;
+    private long latencyNs = DEFAULT_LATENCY_NS;
+    private double lossProbability;
+
+    SimulatedLink() {}
+
+    /** Sets whether every packet is lost. */
+    public void setBlocked(boolean blocked) {
+        this.blocked = blocked;
+    }
+
+    /** Sets the mean one-way delay. Each packet takes 0.5 to 1.5 times {@code latencyNs}. */
+    public void setLatencyNs(long latencyNs) {
+        this.latencyNs = latencyNs;
+    }
+
+    /** Sets the share of packets lost. A loss stalls its connection until the retransmission, but no other. */
+    public void setLossProbability(double lossProbability) {
+        this.lossProbability = lossProbability;
+    }
+
+    /** Removes every fault. */
+    public void reset() {
+        blocked = false;
+        latencyNs = DEFAULT_LATENCY_NS;
+        lossProbability = 0;
+    }
+
+    long drawLatencyNs(RandomGenerator random) {
+        return latencyNs / 2 + random.nextLong(latencyNs + 1);
+    }
+
+    boolean drawLoss(RandomGenerator random) {
+        return blocked || (lossProbability > 0 && random.nextDouble() < lossProbability);
+    }
+}

@@ -1,0 +1,62 @@
+package com.wakefield.wex.testsupport;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+
+import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.Platform;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The clock, network, random numbers and threads of one {@link SimulatedProcess}. */
+final class SimulatedPlatform implements Platform, Clock {
+    private final Simulation simulation;
+    private final SimulatedProcess process;
+    private final SimulatedSelector selector;
+    private final RandomGenerator random;
+
+    // Differs between processes, so that code which compares their monotonic times fails.
+    private final long monotonicOffsetNs;
+
+    SimulatedPlatform(Simulation simulation, SimulatedProcess process) {
+        this.simulation = simulation;
+        this.process = process;
+        this.selector = new SimulatedSelector(simulation, process);
+        this.random = simulation.getRandom().split();
+        this.monotonicOffsetNs = simulation.drawLogUniform(1_000_000, HOURS.toNanos(1)) - simulation.getNowNs();
+    }
+
+    @Override
+    public long getMonotonicNs() {
+        return monotonicOffsetNs + simulation.getNowNs();
+    }
+
+    @Override
+    public long getWallClockNs() {
+        return process.getHost().getWallClockNs();
+    }
+
+    @Override
+    public Clock getClock() {
+        return this;
+    }
+
+    @Override
+    public SimulatedSelector getNetwork() {
+        return selector;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public Executor createExecutor(String name) {
+        return new SimulatedExecutor(simulation, process);
+    }
+
+    @Override
+    public void close() {
+        process.crash();
+    }
+}

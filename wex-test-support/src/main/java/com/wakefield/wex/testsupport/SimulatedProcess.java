@@ -1,0 +1,207 @@
+package com.wakefield.wex.testsupport;
+
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A process with one {@link EventLoop}. The loop runs only when it has a ready socket, a due timer or remaining work,
+ * so idle simulated time is free.
+ */
+public final class SimulatedProcess {
+    private static final long MIN_ITERATION_NS = 2_000;
+    private static final long MAX_ITERATION_NS = 30_000;
+
+    /** Unwinds the stack of a process that crashed in the middle of an iteration or task. */
+    private static final class CrashError extends Error {
+        private static final long serialVersionUID = 1;
+
+        CrashError() {
+            super("simulated crash", null, false, false);
+        }
+    }
+
+    private final Simulation simulation;
+    private final SimulatedHost host;
+    private final SimulatedPlatform platform;
+    private final EventLoop loop;
+    private final List<Runnable> exitHooks = new ArrayList<>();
+    private final List<Runnable> suspendedActions = new ArrayList<>();
+    private Consumer<RuntimeException> failureHandler = failure -> {
+        throw failure;
+    };
+    private Runnable iterationListener = () -> {};
+    private boolean alive = true;
+    private boolean paused;
+    private boolean iterationScheduled;
+    private long blockedUntilNs;
+    private long timerEventNs = Long.MAX_VALUE;
+    private long systemCallDurationNs;
+    private int systemCallsUntilCrash;
+    private int lastWorkCount;
+
+    SimulatedProcess(Simulation simulation, SimulatedHost host) {
+        this.simulation = simulation;
+        this.host = host;
+        this.platform = new SimulatedPlatform(simulation, this);
+        this.loop = new EventLoop(platform);
+        wake();
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public SimulatedHost getHost() {
+        return host;
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /** Runs {@code task} in the loop's next iteration. */
+    public void execute(Runnable task) {
+        loop.execute(task);
+        wake();
+    }
+
+    /** Runs {@code hook} when the process has ended for any reason. */
+    public void addExitHook(Runnable hook) {
+        exitHooks.add(hook);
+    }
+
+    /** Runs {@code listener} after each iteration of the loop, outside the process. */
+    public void setIterationListener(Runnable listener) {
+        iterationListener = listener;
+    }
+
+    /** Sets the receiver of an exception that ends the process. By default it propagates to the test. */
+    public void setFailureHandler(Consumer<RuntimeException> handler) {
+        failureHandler = handler;
+    }
+
+    /** Ends the process like SIGKILL: the host closes its sockets, and what it wrote to sockets and files survives. */
+    public void crash() {
+        if (alive) {
+            alive = false;
+            platform.getNetwork().closeAll();
+            if (simulation.getCurrentProcess() != this) {
+                runExitHooks();
+            }
+        }
+    }
+
+    /** Crashes the process just before its {@code callCount}th next socket write or disk modification. */
+    public void crashAtSystemCall(int callCount) {
+        systemCallsUntilCrash = callCount;
+    }
+
+    /** Stops all threads like SIGSTOP. The host still accepts connections and buffers their input. */
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        suspendedActions.forEach(action -> schedule(drawIterationNs(), action));
+        suspendedActions.clear();
+    }
+
+    void wake() {
+        if (alive && !iterationScheduled) {
+            iterationScheduled = true;
+            schedule(Math.max(0, blockedUntilNs - simulation.getNowNs()) + drawIterationNs(), this::runIteration);
+        }
+    }
+
+    /** Runs {@code action} after {@code delayNs} and after any pause, unless the process has ended by then. */
+    void schedule(long delayNs, Runnable action) {
+        simulation.schedule(delayNs, () -> {
+            if (alive && paused) {
+                suspendedActions.add(action);
+            } else if (alive) {
+                action.run();
+            }
+        });
+    }
+
+    /** Runs {@code code} on one of this process's threads, and returns how long its system calls block that thread. */
+    long runOnThread(Runnable code) {
+        RuntimeException failure = null;
+        systemCallDurationNs = 0;
+        simulation.setCurrentProcess(this);
+        try {
+            code.run();
+        } catch (CrashError e) {
+            crash();
+        } catch (RuntimeException e) {
+            failure = e;
+            crash();
+        } finally {
+            simulation.setCurrentProcess(null);
+        }
+        if (!alive) {
+            runExitHooks();
+        }
+        if (failure != null) {
+            failureHandler.accept(failure);
+        }
+        return systemCallDurationNs;
+    }
+
+    void beginSystemCall(long durationNs) {
+        systemCallDurationNs += durationNs;
+        if (systemCallsUntilCrash > 0 && --systemCallsUntilCrash == 0) {
+            crash();
+        }
+        if (!alive) {
+            throw new CrashError();
+        }
+    }
+
+    private void runIteration() {
+        blockedUntilNs = simulation.getNowNs() + runOnThread(() -> lastWorkCount = loop.runOnce(0));
+        iterationScheduled = false;
+        if (alive) {
+            iterationListener.run();
+            if (lastWorkCount > 0 || platform.getNetwork().hasReadyChannel()) {
+                wake();
+            } else {
+                wakeAtDeadline();
+            }
+        }
+    }
+
+    private void wakeAtDeadline() {
+        long deadlineNs = loop.getNextDeadlineNs();
+        long delayNs = deadlineNs - platform.getMonotonicNs();
+        if (delayNs <= 0) {
+            wake();
+        } else if (deadlineNs != Long.MAX_VALUE && simulation.getNowNs() + delayNs < timerEventNs) {
+            timerEventNs = simulation.getNowNs() + delayNs;
+            simulation.schedule(delayNs, this::onTimerEvent);
+        }
+    }
+
+    private void onTimerEvent() {
+        if (alive && timerEventNs == simulation.getNowNs()) {
+            timerEventNs = Long.MAX_VALUE;
+            wakeAtDeadline();
+        }
+    }
+
+    private void runExitHooks() {
+        exitHooks.forEach(Runnable::run);
+        exitHooks.clear();
+    }
+
+    private long drawIterationNs() {
+        return simulation.getRandom().nextLong(MIN_ITERATION_NS, MAX_ITERATION_NS);
+    }
+}
