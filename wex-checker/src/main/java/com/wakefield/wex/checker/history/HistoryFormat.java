@@ -1,0 +1,91 @@
+package com.wakefield.wex.checker.history;
+
+import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The layout of a history: a sequence of equally long blocks, which suits direct I/O.
+ *
+ * <pre>
+ * offset  size  field
+ *      0     4  "WEXH"
+ *      4     4  format version
+ *      8     4  CRC-32C of the rest of the block
+ *     12     4  offset of the end of the records
+ *     16     8  what to add to a recorded time to get nanoseconds since 1970
+ *     24     -  records: a type byte, then a message compressed by the {@link DeltaCodec} of that type
+ * </pre>
+ *
+ * <p>Every message starts with a time and the session or subscriber that it concerns. The last record is {@link #END}.
+ */
+final class HistoryFormat {
+    static final int MAGIC = 0x48584557;
+    static final int VERSION = 1;
+    static final int VERSION_OFFSET = 4;
+    static final int CHECKSUM_OFFSET = 8;
+    static final int LIMIT_OFFSET = 12;
+    static final int CLOCK_ORIGIN_OFFSET = 16;
+    static final int HEADER_LENGTH = 24;
+
+    static final int TIME_OFFSET = 0;
+    static final int CLIENT_OFFSET = 8;
+    static final int DEPTH_OFFSET = 12;
+    static final int BODY_OFFSET = 16;
+    static final int SYMBOL_SEQUENCE_OFFSET = 24;
+    static final int DIGEST_OFFSET = 32;
+    static final int MAX_MESSAGE_LENGTH = 128;
+
+    static final byte REQUEST = 0;
+    static final byte REPORT = 1;
+    static final byte STREAM_OPENED = 2;
+    static final byte BOOK = 3;
+    static final byte SUBSCRIPTION = 4;
+    static final byte CATCH_UP_ALLOWANCE = 5;
+    static final byte READING_STOPPED = 6;
+    static final byte READING_RESUMED = 7;
+    static final byte LOAD_EASED = 8;
+    static final byte END = 9;
+
+    private HistoryFormat() {}
+
+    /** Returns one codec for each record type, indexed by type. */
+    static DeltaCodec[] createCodecs() {
+        DeltaCodec[] codecs = new DeltaCodec[END + 1];
+        Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
+        return codecs;
+    }
+
+    static int computeChecksum(UnsafeBuffer block) {
+        ByteBuffer bytes = block.byteBuffer() == null ? ByteBuffer.wrap(block.byteArray()) : block.byteBuffer();
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.slice(LIMIT_OFFSET, block.capacity() - LIMIT_OFFSET));
+        return (int) checksum.getValue();
+    }
+
+    /** Completes the header of a block whose records and limit are written. */
+    static void sealBlock(UnsafeBuffer block, long clockOriginNs) {
+        block.putInt(0, MAGIC, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(VERSION_OFFSET, VERSION, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(CLOCK_ORIGIN_OFFSET, clockOriginNs, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(CHECKSUM_OFFSET, computeChecksum(block), ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static int getMessageLength(int type) {
+        return switch (type) {
+            case REQUEST -> BODY_OFFSET + RequestDecoder.ENCODED_LENGTH;
+            case REPORT -> BODY_OFFSET + ReportDecoder.BLOCK_LENGTH;
+            case STREAM_OPENED -> BODY_OFFSET + StreamOpenedDecoder.BLOCK_LENGTH;
+            case BOOK -> DIGEST_OFFSET + Long.BYTES;
+            case SUBSCRIPTION, CATCH_UP_ALLOWANCE -> BODY_OFFSET + Long.BYTES;
+            default -> BODY_OFFSET;
+        };
+    }
+}

@@ -1,0 +1,29 @@
+package com.wakefield.wex.checker.history;
+
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+
+/**
+ * Consumes the records that {@link HistoryWriter} describes. Times are in nanoseconds since 1970, and a decoder is
+ * valid only during the call.
+ */
+public interface HistoryListener {
+    default void onRequest(int session, RequestDecoder request, long timeNs) {}
+
+    default void onReport(int receivingSession, ReportDecoder report, long timeNs) {}
+
+    default void onStreamOpened(int receivingSession, StreamOpenedDecoder stream, long timeNs) {}
+
+    default void onSubscription(int subscriber, long symbol, long timeNs) {}
+
+    default void onBook(int subscriber, long symbol, long symbolSequence, int depth, long digest, long timeNs) {}
+
+    default void onCatchUpAllowance(int subscriber, long allowanceNs) {}
+
+    default void onReadingStopped(int subscriber, long timeNs) {}
+
+    default void onReadingResumed(int subscriber, long timeNs) {}
+
+    default void onLoadEased(long timeNs) {}
+}

@@ -1,0 +1,125 @@
+package com.wakefield.wex.checker.history;
+
+import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Records what the clients of one thread send and receive, without allocating. Not thread-safe.
+ *
+ * <p>Obtain one from {@link HistoryFile} or {@link MemoryHistory}. A session's request IDs must increase within one
+ * history, so a restarted client needs a new writer.
+ */
+public final class HistoryWriter implements AutoCloseable {
+    private final BlockSink sink;
+    private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
+    private final UnsafeBuffer message = new UnsafeBuffer(new byte[HistoryFormat.MAX_MESSAGE_LENGTH]);
+    private UnsafeBuffer block;
+    private int offset = HistoryFormat.HEADER_LENGTH;
+    private boolean closed;
+
+    HistoryWriter(BlockSink sink) {
+        this.sink = sink;
+        this.block = sink.claimBlock();
+    }
+
+    /** Records a request of the application, with the request ID that it has on the wire. */
+    public void recordRequest(int session, RequestDecoder request, long intendedTimeNs) {
+        putBody(request.buffer(), request.offset(), RequestDecoder.ENCODED_LENGTH);
+        appendRecord(HistoryFormat.REQUEST, session, intendedTimeNs);
+    }
+
+    /** Records a report. {@code receivingSession} differs from the report's session for a drop copy. */
+    public void recordReport(int receivingSession, ReportDecoder report, long arrivalTimeNs) {
+        putBody(report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH);
+        // The difference is almost always 0, which takes no space.
+        appendRecord(HistoryFormat.REPORT, receivingSession - report.session(), arrivalTimeNs);
+    }
+
+    /** Records the start of a stream. Only the first one of each stream matters; later ones are harmless. */
+    public void recordStreamOpened(int receivingSession, StreamOpenedDecoder stream, long arrivalTimeNs) {
+        putBody(stream.buffer(), stream.offset(), StreamOpenedDecoder.BLOCK_LENGTH);
+        appendRecord(HistoryFormat.STREAM_OPENED, receivingSession, arrivalTimeNs);
+    }
+
+    /** Records that {@code subscriber} follows {@code symbol} from now on. */
+    public void recordSubscription(int subscriber, long symbol, long timeNs) {
+        message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.SUBSCRIPTION, subscriber, timeNs);
+    }
+
+    /** Records a book with up to {@code depth} levels a side, by its {@link BookDigest}. */
+    public void recordBook(
+            int subscriber, long symbol, long symbolSequence, int depth, long digest, long arrivalTimeNs) {
+        message.putInt(HistoryFormat.DEPTH_OFFSET, depth, ByteOrder.LITTLE_ENDIAN);
+        message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
+        message.putLong(HistoryFormat.SYMBOL_SEQUENCE_OFFSET, symbolSequence, ByteOrder.LITTLE_ENDIAN);
+        message.putLong(HistoryFormat.DIGEST_OFFSET, digest, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.BOOK, subscriber, arrivalTimeNs);
+    }
+
+    /** Extends the catch-up limit of a rate-limited subscriber by the time it needs to read one image of its books. */
+    public void recordCatchUpAllowance(int subscriber, long allowanceNs, long timeNs) {
+        message.putLong(HistoryFormat.BODY_OFFSET, allowanceNs, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.CATCH_UP_ALLOWANCE, subscriber, timeNs);
+    }
+
+    /** Records that {@code subscriber} pauses or disconnects, which cancels its catch-up deadlines after that time. */
+    public void recordReadingStopped(int subscriber, long timeNs) {
+        appendRecord(HistoryFormat.READING_STOPPED, subscriber, timeNs);
+    }
+
+    /** Records that {@code subscriber} reads again, which sets a catch-up deadline. */
+    public void recordReadingResumed(int subscriber, long timeNs) {
+        appendRecord(HistoryFormat.READING_RESUMED, subscriber, timeNs);
+    }
+
+    /** Records that load eased or ended, which sets a catch-up deadline for each reading subscriber of this history. */
+    public void recordLoadEased(long timeNs) {
+        appendRecord(HistoryFormat.LOAD_EASED, 0, timeNs);
+    }
+
+    /** Marks the history as complete and waits until it is stored. */
+    @Override
+    public void close() {
+        if (!closed) {
+            try {
+                appendRecord(HistoryFormat.END, 0, 0);
+                commitBlock();
+            } finally {
+                closed = true;
+                sink.close();
+            }
+        }
+    }
+
+    private void putBody(DirectBuffer buffer, int bodyOffset, int length) {
+        message.putLong(HistoryFormat.BODY_OFFSET + length, 0); // Clears the padding of the last word.
+        message.putBytes(HistoryFormat.BODY_OFFSET, buffer, bodyOffset, length);
+    }
+
+    private void appendRecord(byte type, int client, long timeNs) {
+        if (closed) {
+            throw new IllegalStateException("the history is closed");
+        }
+        DeltaCodec codec = codecs[type];
+        if (offset + 1 + codec.getMaxEncodedLength() > block.capacity()) {
+            commitBlock();
+            block = sink.claimBlock();
+            offset = HistoryFormat.HEADER_LENGTH;
+        }
+        message.putLong(HistoryFormat.TIME_OFFSET, timeNs, ByteOrder.LITTLE_ENDIAN);
+        message.putInt(HistoryFormat.CLIENT_OFFSET, client, ByteOrder.LITTLE_ENDIAN);
+        block.putByte(offset, type);
+        offset += 1 + codec.encode(message, 0, block, offset + 1);
+    }
+
+    private void commitBlock() {
+        block.putInt(HistoryFormat.LIMIT_OFFSET, offset, ByteOrder.LITTLE_ENDIAN);
+        sink.commitBlock(block);
+    }
+}

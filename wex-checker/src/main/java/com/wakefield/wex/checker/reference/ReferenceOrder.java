@@ -1,0 +1,29 @@
+package com.wakefield.wex.checker.reference;
+
+import com.wakefield.wex.protocol.codec.Side;
+
+/** An order of the reference book. */
+final class ReferenceOrder {
+    final int session;
+    final long firstOrderId;
+    final Side side;
+    long orderId;
+    long exchangeOrderId;
+    int price;
+    int openQuantity;
+    int filledQuantity;
+
+    ReferenceOrder(int session, long firstOrderId, Side side, int price, int quantity) {
+        this.session = session;
+        this.firstOrderId = firstOrderId;
+        this.side = side;
+        this.orderId = firstOrderId;
+        this.price = price;
+        this.openQuantity = quantity;
+    }
+
+    /** Returns whether this order may trade at {@code tradePrice}. A market order has price 0. */
+    boolean acceptsPrice(int tradePrice) {
+        return price == 0 || (side == Side.BUY ? tradePrice <= price : tradePrice >= price);
+    }
+}

@@ -1,0 +1,73 @@
+package com.wakefield.wex.checker.reference;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Builds a partition's reports, and holds what its books share: the sessions and the ID counters. */
+final class Reporter {
+    private final ReportListener listener;
+    private final Int2ObjectHashMap<ReferenceSession> sessions = new Int2ObjectHashMap<>();
+    private final ReportEncoder encoder = new ReportEncoder();
+    private final UnsafeBuffer buffer = Frame.allocate(encoder);
+    private final ReportDecoder decoder = new Frame().wrap(buffer, 0).decode(new ReportDecoder());
+    private int partition;
+    private long timestampNs;
+    private long exchangeOrderCount;
+    private long matchCount;
+    private long requestId;
+    private int queuedUs;
+
+    Reporter(ReportListener listener) {
+        this.listener = listener;
+    }
+
+    void setPartition(int partition) {
+        this.partition = partition;
+    }
+
+    void setTimestampNs(long timestampNs) {
+        this.timestampNs = timestampNs;
+    }
+
+    /** Makes the next report the answer to a request. */
+    void setAnswer(long requestId, int queuedUs) {
+        this.requestId = requestId;
+        this.queuedUs = queuedUs;
+    }
+
+    ReferenceSession getSession(int session) {
+        return sessions.computeIfAbsent(session, unused -> new ReferenceSession());
+    }
+
+    long assignExchangeOrderId() {
+        return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
+    }
+
+    long assignMatchId() {
+        return MarketRules.composeExchangeId(partition, ++matchCount);
+    }
+
+    /** Starts a report with the fields that every report has. The others are 0. */
+    ReportEncoder beginReport(ReportType type, int session, long symbol) {
+        buffer.setMemory(Frame.HEADER_LENGTH, ReportEncoder.BLOCK_LENGTH, (byte) 0);
+        return encoder.reportType(type)
+                .session(session)
+                .partition(partition)
+                .symbol(symbol)
+                .timestampNs(timestampNs)
+                .reportSequence(++getSession(session).lastReportSequence)
+                .requestId(requestId)
+                .queuedUs(queuedUs);
+    }
+
+    void sendReport() {
+        setAnswer(0, 0);
+        listener.onReport(decoder);
+    }
+}
