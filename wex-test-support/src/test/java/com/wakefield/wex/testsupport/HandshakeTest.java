@@ -1,0 +1,154 @@
+package com.wakefield.wex.testsupport;
+
+import static com.wakefield.wex.testsupport.ConnectionTest.ENDPOINT;
+import static com.wakefield.wex.testsupport.ConnectionTest.OPTIONS;
+import static com.wakefield.wex.testsupport.ConnectionTest.TIMEOUT;
+import static com.wakefield.wex.testsupport.RecordingHandler.CREDENTIALS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.AuthenticatedEncoder;
+import com.wakefield.wex.protocol.codec.ChallengeEncoder;
+import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Socket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HandshakeTest {
+    private final Simulation simulation = new Simulation(1);
+    private final EventLoop serverLoop = simulation.startProcess("server").getLoop();
+    private final EventLoop clientLoop = simulation.startProcess("client").getLoop();
+    private final RecordingHandler server = new RecordingHandler();
+    private final RecordingHandler client = new RecordingHandler();
+    private final RawPeer rawPeer = new RawPeer();
+
+    @ParameterizedTest
+    @CsvSource({"user, wrong", "unknown, secret", "unknown, -"})
+    void shouldRefuseWrongCredentialsWithoutRevealingWhichPartIsWrong(String username, String password) {
+        serverLoop.listen(ENDPOINT, OPTIONS, server);
+        clientLoop.connect(ENDPOINT, OPTIONS, new Credentials(username, password), client);
+        simulation.runUntil(client::hasClosed, TIMEOUT);
+
+        assertThat(client.closeReasons).containsExactly(DisconnectReason.AUTHENTICATION_FAILED);
+        assertThat(client.closeMessage).isEqualTo("unknown username or wrong password");
+        assertThat(server.openCount).isZero();
+    }
+
+    @Test
+    void shouldReportARefusedConnection() {
+        clientLoop.connect(ENDPOINT, OPTIONS, CREDENTIALS, client);
+        simulation.runUntil(client::hasClosed, TIMEOUT);
+
+        assertThat(client.closeReasons).containsExactly(DisconnectReason.CONNECTION_LOST);
+        assertThat(client.closeMessage).isEqualTo("Connection refused");
+    }
+
+    @Test
+    void shouldNeitherTrustNorSendThePasswordToAServerThatDoesNotKnowIt() {
+        ChallengeEncoder challenge = new ChallengeEncoder();
+        DirectBuffer challengeFrame = Frame.allocate(challenge);
+        challenge.protocolVersion(1);
+        serverLoop.getNetwork().listen(ENDPOINT, socket -> {
+            rawPeer.attach(socket);
+            rawPeer.send(challengeFrame);
+            rawPeer.send(Frame.allocate(new AuthenticatedEncoder()));
+        });
+
+        clientLoop.connect(ENDPOINT, OPTIONS, CREDENTIALS, client);
+        simulation.runUntil(() -> rawPeer.closed, TIMEOUT);
+
+        assertThat(client.openCount).isZero();
+        assertThat(client.closeReasons).containsExactly(DisconnectReason.AUTHENTICATION_FAILED);
+        assertThat(rawPeer.getInputText()).contains(CREDENTIALS.username()).doesNotContain(CREDENTIALS.password());
+    }
+
+    @Test
+    void shouldNameBothVersionsWhenTheyDiffer() {
+        ChallengeResponseEncoder response = new ChallengeResponseEncoder();
+        DirectBuffer responseFrame = Frame.allocate(response);
+        response.protocolVersion(99);
+
+        assertThat(repeatUntilClosed(responseFrame)).contains("protocol version is 99, expected 1");
+    }
+
+    @Test
+    void shouldRefuseAnotherProtocol() {
+        DirectBuffer request = new UnsafeBuffer("GET / HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+
+        assertThat(repeatUntilClosed(request)).contains("is outside the range 4 to 1024");
+    }
+
+    @Test
+    void shouldRefuseAFrameShorterThanItsHeader() {
+        assertThat(repeatUntilClosed(new UnsafeBuffer(new byte[8]))).contains("frame length 0");
+    }
+
+    @Test
+    void shouldRefuseOtherMessagesBeforeAuthentication() {
+        assertThat(repeatUntilClosed(Frame.allocate(new AuthenticatedEncoder())))
+                .contains("unexpected message type 3");
+    }
+
+    @Test
+    void shouldNotLetHeartbeatsExtendTheHandshakeTimeout() {
+        assertThat(repeatUntilClosed(Frame.allocate(new HeartbeatEncoder()))).contains("no handshake within 1000 ms");
+    }
+
+    /** Sends {@code bytes} to a server every 50 ms instead of authenticating, and returns the server's output. */
+    private String repeatUntilClosed(DirectBuffer bytes) {
+        serverLoop.listen(ENDPOINT, OPTIONS, server);
+        rawPeer.attach(clientLoop.getNetwork().connect(ENDPOINT));
+        clientLoop.createTimer(() -> rawPeer.send(bytes)).scheduleRepeating(50_000_000);
+        simulation.runUntil(() -> rawPeer.closed, TIMEOUT);
+        assertThat(server.openCount).isZero();
+        return rawPeer.getInputText();
+    }
+
+    /** A socket without framing or handshake. */
+    private static final class RawPeer implements Socket.Handler {
+        private final ByteBuffer input = ByteBuffer.allocate(4096);
+        private Socket socket;
+        private boolean closed;
+
+        void attach(Socket connected) {
+            socket = connected;
+            socket.setHandler(this);
+        }
+
+        void send(DirectBuffer bytes) {
+            try {
+                socket.write(ByteBuffer.wrap(bytes.byteArray()));
+            } catch (IOException e) {
+                closed = true;
+            }
+        }
+
+        String getInputText() {
+            return new String(input.array(), 0, input.position(), ISO_8859_1);
+        }
+
+        @Override
+        public void onReadable() {
+            try {
+                closed = socket.read(input) < 0;
+            } catch (IOException e) {
+                closed = true;
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            throw new AssertionError("writability was not requested");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package com.wakefield.wex.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlotQueueTest {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, Integer.MAX_VALUE - 100L, (1L << 32) - 100})
+    void shouldKeepEverySlotAddressableWhileItWrapsAndGrows(long firstSequence) {
+        SlotQueue queue = new SlotQueue(12, 1, firstSequence);
+        SplittableRandom random = new SplittableRandom(firstSequence);
+
+        for (long added = firstSequence; added < firstSequence + 500; added++) {
+            queue.getBuffer().putLong(queue.addSlot(), added);
+            queue.removeSlots(random.nextInt(2));
+
+            assertThat(queue.getTailSequence()).isEqualTo(added + 1);
+            for (long sequence = queue.getHeadSequence(); sequence <= added; sequence++) {
+                assertThat(queue.getBuffer().getLong(queue.getOffset(sequence))).isEqualTo(sequence);
+            }
+        }
+    }
+
+    @Test
+    void shouldRefuseToRemoveMoreSlotsThanItHas() {
+        SlotQueue queue = new SlotQueue(8, 4, 1);
+        queue.addSlot();
+
+        assertThatThrownBy(() -> queue.removeSlots(2)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThat(queue.size()).isEqualTo(1);
+    }
+}

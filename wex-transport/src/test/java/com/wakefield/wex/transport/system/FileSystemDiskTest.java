@@ -1,0 +1,51 @@
+package com.wakefield.wex.transport.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileSystemDiskTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void shouldReadZerosInAGapAndStopAtTheEndOfTheFile() {
+        ByteBuffer content = ByteBuffer.allocate(10);
+        try (DiskFile file = new FileSystemDisk(directory).open("file")) {
+            file.write(ByteBuffer.wrap(new byte[] {1, 2, 3}), 2);
+            file.truncate(4);
+
+            assertThat(file.read(content, 0)).isEqualTo(4);
+        }
+        assertThat(content.array()).startsWith(0, 0, 1, 2, 0);
+    }
+
+    @Test
+    void shouldKeepAHandleValidWhenItsFileReplacesAnother() {
+        Disk disk = new FileSystemDisk(directory);
+        disk.open("target").close();
+        try (DiskFile file = disk.open("source")) {
+            disk.rename("source", "target");
+            file.write(ByteBuffer.wrap(new byte[] {7}), 0);
+            file.sync();
+            disk.syncDirectory();
+        }
+
+        assertThat(disk.listFiles()).containsExactly("target");
+        assertThat(directory.resolve("target")).hasBinaryContent(new byte[] {7});
+    }
+
+    @Test
+    void shouldNameTheFileOfAFailedOperation() {
+        assertThatThrownBy(() -> new FileSystemDisk(directory).rename("missing", "target"))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("cannot rename " + directory.resolve("missing"));
+    }
+}
