@@ -1,0 +1,24 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.codec.Side;
+
+/**
+ * Receives each change of the resting orders. The methods correspond to the Nasdaq ITCH messages A, E, X, D and U. A
+ * replace that trades is a deletion, then executions, then an addition if a remainder rests.
+ */
+public interface BookListener {
+    /** An order starts to rest, with the {@code quantity} that its trades on arrival left open. */
+    void onOrderAdded(OrderBook book, long exchangeOrderId, Side side, int price, int quantity);
+
+    /** A resting order traded {@code quantity} shares. If none are left it is gone, with no further call. */
+    void onOrderExecuted(OrderBook book, long exchangeOrderId, int price, int quantity, long matchId);
+
+    /** An order lost {@code canceledQuantity} shares, at least one but not all, and keeps its priority. */
+    void onOrderReduced(OrderBook book, long exchangeOrderId, int canceledQuantity);
+
+    /** All open shares of an order were removed. */
+    void onOrderDeleted(OrderBook book, long exchangeOrderId);
+
+    /** An order lost its priority without trading, and rests under a new ID with {@code quantity} shares open. */
+    void onOrderReplaced(OrderBook book, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity);
+}

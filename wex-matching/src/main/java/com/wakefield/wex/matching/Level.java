@@ -1,0 +1,51 @@
+package com.wakefield.wex.matching;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Accessors of a price level's record. {@code level} is the record's address.
+ *
+ * <pre>
+ * offset  size  field
+ *      0     8  {@link OrderList} header of the level's orders, in time priority
+ *      8     8  sum of their open quantities
+ *     16     4  number of orders
+ *     20     4  price
+ * </pre>
+ */
+final class Level {
+    static final int BYTES = 24;
+
+    private static final int QUANTITY_OFFSET = 8;
+    private static final int ORDER_COUNT_OFFSET = 16;
+    private static final int PRICE_OFFSET = 20;
+
+    private Level() {}
+
+    static void initialize(long level, int price) {
+        OrderList.clear(level);
+        UnsafeApi.putLong(level + QUANTITY_OFFSET, 0);
+        UnsafeApi.putInt(level + ORDER_COUNT_OFFSET, 0);
+        UnsafeApi.putInt(level + PRICE_OFFSET, price);
+    }
+
+    static long getQuantity(long level) {
+        return UnsafeApi.getLong(level + QUANTITY_OFFSET);
+    }
+
+    static void addQuantity(long level, int delta) {
+        UnsafeApi.putLong(level + QUANTITY_OFFSET, getQuantity(level) + delta);
+    }
+
+    static int getOrderCount(long level) {
+        return UnsafeApi.getInt(level + ORDER_COUNT_OFFSET);
+    }
+
+    static void addOrderCount(long level, int delta) {
+        UnsafeApi.putInt(level + ORDER_COUNT_OFFSET, getOrderCount(level) + delta);
+    }
+
+    static int getPrice(long level) {
+        return UnsafeApi.getInt(level + PRICE_OFFSET);
+    }
+}

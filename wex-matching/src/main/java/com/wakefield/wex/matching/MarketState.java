@@ -1,0 +1,117 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.MarketRules;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.agrona.BitUtil;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a partition's journal determines: what the rules act on, and what a snapshot holds. */
+final class MarketState implements AutoCloseable {
+    /** Covers the order, its index buckets, and a share of the levels, trie nodes and sessions' list headers. */
+    private static final int RESERVED_BYTES_PER_ORDER = Order.BYTES + OrderIndex.BYTES_PER_ORDER + 32;
+
+    final NativeMemory memory = new NativeMemory();
+    final BookStorage storage = new BookStorage(memory);
+    final RecordPool orders = storage.orders();
+    final OrderIndex orderIndex = new OrderIndex(memory, orders);
+    final List<OrderBook> books = new ArrayList<>();
+    final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
+
+    int tradingDay;
+    int partition;
+    int maxOpenOrdersPerSession;
+    long exchangeOrderCount;
+    long matchCount;
+
+    private final Long2ObjectHashMap<OrderBook> booksBySymbol = new Long2ObjectHashMap<>();
+    private @Nullable Session[] sessions = new Session[0];
+
+    @Nullable
+    OrderBook findBook(long symbol) {
+        return booksBySymbol.get(symbol);
+    }
+
+    OrderBook findOrAddBook(long symbol, int referencePrice) {
+        OrderBook book = findBook(symbol);
+        if (book == null) {
+            book = new OrderBook(storage, books.size(), symbol, referencePrice);
+            books.add(book);
+            booksBySymbol.put(symbol, book);
+        }
+        return book;
+    }
+
+    @Nullable
+    Session findSession(int id) {
+        return id >= 0 && id < sessions.length ? sessions[id] : null;
+    }
+
+    Session getSession(int id) {
+        return Objects.requireNonNull(sessions[id]);
+    }
+
+    List<Session> getSessions() {
+        return Arrays.stream(sessions).filter(Objects::nonNull).toList();
+    }
+
+    Session findOrAddSession(int id) {
+        if (id < 1 || id > MarketRules.MAX_SESSION) {
+            throw new IllegalArgumentException("session " + id + " is not from 1 to " + MarketRules.MAX_SESSION);
+        }
+        if (id >= sessions.length) {
+            sessions = Arrays.copyOf(sessions, BitUtil.findNextPositivePowerOfTwo(id + 1));
+        }
+        if (sessions[id] == null) {
+            sessions[id] = new Session(id);
+        }
+        return getSession(id);
+    }
+
+    long assignExchangeOrderId() {
+        return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
+    }
+
+    long assignMatchId() {
+        return MarketRules.composeExchangeId(partition, ++matchCount);
+    }
+
+    /** Makes an order reachable by cancels. Its first order ID must be the session's highest in that symbol. */
+    void registerOrder(Session session, int handle, long order) {
+        int listingIndex = Order.getListingIndex(order);
+        if (!session.hasOrderList(listingIndex)) {
+            session.growOrderLists(memory, books.size());
+        }
+        OrderList.append(orders, session.getOrderList(listingIndex), Order.SESSION_LINKS_OFFSET, handle, order);
+        orderIndex.add(handle, order);
+        session.openOrderCount++;
+    }
+
+    /** Reverses {@link #registerOrder} and frees the record of an order that has left its book. */
+    void releaseOrder(Session session, int handle, long order) {
+        OrderList.remove(orders, session.getOrderList(Order.getListingIndex(order)), Order.SESSION_LINKS_OFFSET, order);
+        orderIndex.remove(handle, order);
+        session.openOrderCount--;
+        orders.free(handle);
+    }
+
+    void reserveCapacity(int orderCount) {
+        if (orderCount < 0 || orderCount > RecordPool.MAX_RECORD_COUNT) {
+            throw new IllegalArgumentException(
+                    "orderCount " + orderCount + " is not from 0 to " + RecordPool.MAX_RECORD_COUNT);
+        }
+        memory.reserve((long) orderCount * RESERVED_BYTES_PER_ORDER - memory.getAllocatedBytes());
+        orderIndex.reserveCapacity(orderCount);
+    }
+
+    @Override
+    public void close() {
+        books.forEach(OrderBook::detach);
+        memory.close();
+    }
+}

@@ -1,0 +1,68 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.jspecify.annotations.Nullable;
+
+/** Runs mass cancels in steps of bounded size. */
+final class MassCanceler {
+    private final MarketState state;
+    private final Matcher matcher;
+    private final ReportWriter reports;
+
+    /** Reused until a mass cancel outlasts its first step, so the others allocate nothing. */
+    private MassCancel spare = new MassCancel();
+
+    MassCanceler(MarketState state, Matcher matcher, ReportWriter reports) {
+        this.state = state;
+        this.matcher = matcher;
+        this.reports = reports;
+    }
+
+    /** Runs the first step of a mass cancel in {@code book}, or in all books if it is null. */
+    void startMassCancel(Session session, @Nullable OrderBook book, RequestDecoder request, int queuedUs) {
+        spare.session = session.id;
+        spare.requestId = request.requestId();
+        spare.queuedUs = queuedUs;
+        spare.orderId = request.orderId();
+        spare.symbol = request.symbol();
+        spare.canceledCount = 0;
+        spare.nextListingIndex = book == null ? 0 : book.getListingIndex();
+        spare.endListingIndex = book == null ? state.books.size() : book.getListingIndex() + 1;
+        // The answer is the last report of a mass cancel, not the first.
+        reports.beginAnswer(0, 0);
+        if (!runStep(spare)) {
+            state.unfinishedMassCancels.add(spare);
+            spare = new MassCancel();
+        }
+    }
+
+    void continueOldestMassCancel() {
+        MassCancel oldest = state.unfinishedMassCancels.peek();
+        if (oldest != null && runStep(oldest)) {
+            state.unfinishedMassCancels.remove();
+        }
+    }
+
+    /** Returns whether this step finished {@code massCancel}. */
+    private boolean runStep(MassCancel massCancel) {
+        Session session = state.getSession(massCancel.session);
+        int stepEndCount = massCancel.canceledCount + MarketRules.MASS_CANCEL_STEP_SIZE;
+        while (massCancel.nextListingIndex < massCancel.endListingIndex && session.openOrderCount > 0) {
+            int handle = session.getOldestOrder(massCancel.nextListingIndex);
+            if (handle == RecordPool.NULL
+                    || Order.getFirstOrderId(state.orders.getAddress(handle)) >= massCancel.orderId) {
+                massCancel.nextListingIndex++;
+            } else if (massCancel.canceledCount == stepEndCount) {
+                return false;
+            } else {
+                matcher.cancelDownTo(
+                        session, state.books.get(massCancel.nextListingIndex), handle, 0, Reason.MASS_CANCEL);
+                massCancel.canceledCount++;
+            }
+        }
+        reports.reportMassCanceled(session, massCancel);
+        return true;
+    }
+}

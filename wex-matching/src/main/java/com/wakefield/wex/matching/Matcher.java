@@ -1,0 +1,225 @@
+package com.wakefield.wex.matching;
+
+import static com.wakefield.wex.matching.RecordPool.NULL;
+
+import com.wakefield.wex.protocol.codec.Liquidity;
+import com.wakefield.wex.protocol.codec.OrderType;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import org.jspecify.annotations.Nullable;
+
+/** Applies enters, replaces and cancels to a book. */
+final class Matcher {
+    private final MarketState state;
+    private final RecordPool orders;
+    private final ReportWriter reports;
+    private @Nullable BookListener bookListener;
+
+    Matcher(MarketState state, ReportWriter reports) {
+        this.state = state;
+        this.orders = state.orders;
+        this.reports = reports;
+    }
+
+    void setBookListener(@Nullable BookListener bookListener) {
+        this.bookListener = bookListener;
+    }
+
+    void enterOrder(Session session, OrderBook book, RequestDecoder request) {
+        boolean isLimit = request.orderTypeRaw() == OrderType.LIMIT.value();
+        boolean mayRest = isLimit && request.timeInForceRaw() == TimeInForce.DAY.value();
+        Reason reason = RequestValidator.validateEnter(request);
+        if (reason == Reason.NONE && session.openOrderCount >= state.maxOpenOrdersPerSession && mayRest) {
+            reason = Reason.OPEN_ORDER_LIMIT;
+        }
+        if (reason != Reason.NONE) {
+            reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return;
+        }
+
+        int price = request.price();
+        int handle = orders.allocate();
+        long order = orders.getAddress(handle);
+        Order.initialize(order, session.id, request.orderId(), book.getListingIndex(), request.sideRaw());
+        Order.setOrderId(order, request.orderId());
+        Order.setExchangeOrderId(order, state.assignExchangeOrderId());
+        Order.setOpenQuantity(order, request.quantity());
+        Order.setFilledQuantity(order, 0);
+        book.recordEvent(reports.getTimestampNs());
+        reports.reportAccepted(session, book, order, price);
+
+        BookSide oppositeSide = book.getOppositeSide(request.sideRaw());
+        int limitPrice = isLimit ? price : oppositeSide.getWorstPrice();
+        if (request.timeInForceRaw() != TimeInForce.FOK.value()
+                || oppositeSide.canFill(limitPrice, request.quantity())) {
+            matchOrder(session, book, order, oppositeSide, limitPrice);
+        }
+
+        int remainder = Order.getOpenQuantity(order);
+        if (mayRest && remainder > 0) {
+            state.registerOrder(session, handle, order);
+            book.getSide(request.sideRaw()).add(handle, order, price);
+            publishAddition(book, order, price);
+            return;
+        }
+        if (remainder > 0) {
+            Order.setOpenQuantity(order, 0);
+            book.recordEvent(reports.getTimestampNs());
+            reports.reportCanceled(session, book, order, remainder, price, Reason.UNFILLED_REMAINDER);
+        }
+        orders.free(handle);
+    }
+
+    void cancelOrder(Session session, OrderBook book, RequestDecoder request) {
+        int handle = findTargetOrRefuse(session, book, request, RequestValidator.validateCancel(request));
+        if (handle != NULL) {
+            cancelDownTo(session, book, handle, request.quantity(), Reason.NONE);
+        }
+    }
+
+    /** Cancels the shares of a resting order that exceed {@code totalQuantity}, earlier fills included. */
+    void cancelDownTo(Session session, OrderBook book, int handle, int totalQuantity, Reason reason) {
+        long order = orders.getAddress(handle);
+        BookSide side = book.getSide(Order.getSide(order));
+        int price = side.getPrice(order);
+        int canceledQuantity = Math.max(0, Order.getOpenQuantity(order) - getUnfilledQuantity(order, totalQuantity));
+        side.reduce(order, canceledQuantity);
+        book.recordEvent(reports.getTimestampNs());
+        reports.reportCanceled(session, book, order, canceledQuantity, price, reason);
+        publishReduction(book, order, canceledQuantity);
+        releaseIfClosed(session, handle, order);
+    }
+
+    void replaceOrder(Session session, OrderBook book, RequestDecoder request) {
+        int handle = findTargetOrRefuse(session, book, request, RequestValidator.validateReplace(request));
+        if (handle == NULL) {
+            return;
+        }
+        long order = orders.getAddress(handle);
+        BookSide side = book.getSide(Order.getSide(order));
+        int price = request.price();
+        int openQuantity = getUnfilledQuantity(order, request.quantity());
+        int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
+        long previousOrderId = Order.getOrderId(order);
+        Order.setOrderId(order, request.orderId());
+        book.recordEvent(reports.getTimestampNs());
+        if (openQuantity == 0 || (price == side.getPrice(order) && canceledQuantity >= 0)) {
+            side.reduce(order, canceledQuantity);
+            reports.reportReplaced(session, book, order, request.quantity(), price, previousOrderId);
+            publishReduction(book, order, canceledQuantity);
+        } else {
+            long previousExchangeOrderId = Order.getExchangeOrderId(order);
+            side.reduce(order, Order.getOpenQuantity(order));
+            Order.setOpenQuantity(order, openQuantity);
+            Order.setExchangeOrderId(order, state.assignExchangeOrderId());
+            reports.reportReplaced(session, book, order, request.quantity(), price, previousOrderId);
+            reenterOrder(session, book, handle, price, previousExchangeOrderId);
+        }
+        releaseIfClosed(session, handle, order);
+    }
+
+    /** Trades or queues a replaced order that has lost its priority. */
+    private void reenterOrder(Session session, OrderBook book, int handle, int price, long previousExchangeOrderId) {
+        long order = orders.getAddress(handle);
+        BookSide side = book.getSide(Order.getSide(order));
+        BookSide oppositeSide = book.getOppositeSide(Order.getSide(order));
+        if (!oppositeSide.isCrossedBy(price)) {
+            side.add(handle, order, price);
+            if (bookListener != null) {
+                bookListener.onOrderReplaced(
+                        book,
+                        previousExchangeOrderId,
+                        Order.getExchangeOrderId(order),
+                        price,
+                        Order.getOpenQuantity(order));
+            }
+            return;
+        }
+        if (bookListener != null) {
+            bookListener.onOrderDeleted(book, previousExchangeOrderId);
+        }
+        matchOrder(session, book, order, oppositeSide, price);
+        if (Order.getOpenQuantity(order) > 0) {
+            side.add(handle, order, price);
+            publishAddition(book, order, price);
+        }
+    }
+
+    /** Returns the handle of the order that {@code request} names, or answers the request and returns {@code NULL}. */
+    private int findTargetOrRefuse(Session session, OrderBook book, RequestDecoder request, Reason rejectReason) {
+        if (rejectReason != Reason.NONE) {
+            reports.reportRefused(session, request, ReportType.REJECTED, rejectReason);
+            return NULL;
+        }
+        int handle = state.orderIndex.find(session.id, request.firstOrderId());
+        if (handle == NULL || Order.getListingIndex(orders.getAddress(handle)) != book.getListingIndex()) {
+            reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
+            return NULL;
+        }
+        return handle;
+    }
+
+    private void matchOrder(Session session, OrderBook book, long incoming, BookSide oppositeSide, int limitPrice) {
+        while (oppositeSide.isCrossedBy(limitPrice) && Order.getOpenQuantity(incoming) > 0) {
+            executeTrade(session, book, incoming, oppositeSide);
+        }
+    }
+
+    private void executeTrade(Session session, OrderBook book, long incoming, BookSide oppositeSide) {
+        int restingHandle = oppositeSide.getFirstOrder();
+        long resting = orders.getAddress(restingHandle);
+        Session restingSession = state.getSession(Order.getSession(resting));
+        int price = oppositeSide.getPrice(resting);
+        int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(resting));
+        long matchId = state.assignMatchId();
+
+        oppositeSide.reduce(resting, quantity);
+        Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
+        Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
+        Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);
+        book.recordTrade(price, quantity);
+        book.recordEvent(reports.getTimestampNs());
+
+        reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED);
+        reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED);
+        if (bookListener != null) {
+            bookListener.onOrderExecuted(book, Order.getExchangeOrderId(resting), price, quantity, matchId);
+        }
+        releaseIfClosed(restingSession, restingHandle, resting);
+    }
+
+    private void releaseIfClosed(Session session, int handle, long order) {
+        if (Order.getOpenQuantity(order) == 0) {
+            state.releaseOrder(session, handle, order);
+        }
+    }
+
+    private void publishAddition(OrderBook book, long order, int price) {
+        if (bookListener != null) {
+            bookListener.onOrderAdded(
+                    book,
+                    Order.getExchangeOrderId(order),
+                    Side.get(Order.getSide(order)),
+                    price,
+                    Order.getOpenQuantity(order));
+        }
+    }
+
+    private void publishReduction(OrderBook book, long order, int canceledQuantity) {
+        if (bookListener == null || canceledQuantity == 0) {
+            return;
+        }
+        if (Order.getOpenQuantity(order) == 0) {
+            bookListener.onOrderDeleted(book, Order.getExchangeOrderId(order));
+        } else {
+            bookListener.onOrderReduced(book, Order.getExchangeOrderId(order), canceledQuantity);
+        }
+    }
+
+    private static int getUnfilledQuantity(long order, int totalQuantity) {
+        return Math.max(0, totalQuantity - Order.getFilledQuantity(order));
+    }
+}

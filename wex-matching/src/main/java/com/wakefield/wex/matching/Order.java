@@ -1,0 +1,105 @@
+package com.wakefield.wex.matching;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Accessors of a resting order's record, which fills one cache line. {@code order} is the record's address.
+ *
+ * <pre>
+ * offset  size  field
+ *      0     4  next order in the same bucket of the {@link OrderIndex}
+ *      4     4  handle of the {@link Level}, which has the price
+ *      8     8  {@link OrderList} links of the level
+ *     16     8  {@link OrderList} links of the session's orders in this symbol
+ *     24     8  first client order ID
+ *     32     8  latest client order ID
+ *     40     8  exchange order ID
+ *     48     4  open quantity
+ *     52     4  filled quantity
+ *     56     4  listing index of the symbol
+ *     60     2  session
+ *     62     1  side, as on the wire
+ * </pre>
+ */
+final class Order {
+    static final int BYTES = 64;
+    static final int BUCKET_LINK_OFFSET = 0;
+    static final int LEVEL_LINKS_OFFSET = 8;
+    static final int SESSION_LINKS_OFFSET = 16;
+
+    private static final int LEVEL_HANDLE_OFFSET = 4;
+    private static final int FIRST_ORDER_ID_OFFSET = 24;
+    private static final int ORDER_ID_OFFSET = 32;
+    private static final int EXCHANGE_ORDER_ID_OFFSET = 40;
+    private static final int OPEN_QUANTITY_OFFSET = 48;
+    private static final int FILLED_QUANTITY_OFFSET = 52;
+    private static final int LISTING_INDEX_OFFSET = 56;
+    private static final int SESSION_OFFSET = 60;
+    private static final int SIDE_OFFSET = 62;
+
+    private Order() {}
+
+    /** Sets the fields that never change. */
+    static void initialize(long order, int session, long firstOrderId, int listingIndex, short side) {
+        UnsafeApi.putLong(order + FIRST_ORDER_ID_OFFSET, firstOrderId);
+        UnsafeApi.putInt(order + LISTING_INDEX_OFFSET, listingIndex);
+        UnsafeApi.putChar(order + SESSION_OFFSET, (char) session);
+        UnsafeApi.putByte(order + SIDE_OFFSET, (byte) side);
+    }
+
+    static long getFirstOrderId(long order) {
+        return UnsafeApi.getLong(order + FIRST_ORDER_ID_OFFSET);
+    }
+
+    static int getListingIndex(long order) {
+        return UnsafeApi.getInt(order + LISTING_INDEX_OFFSET);
+    }
+
+    static int getSession(long order) {
+        return UnsafeApi.getChar(order + SESSION_OFFSET);
+    }
+
+    static short getSide(long order) {
+        return UnsafeApi.getByte(order + SIDE_OFFSET);
+    }
+
+    static int getLevelHandle(long order) {
+        return UnsafeApi.getInt(order + LEVEL_HANDLE_OFFSET);
+    }
+
+    static void setLevelHandle(long order, int levelHandle) {
+        UnsafeApi.putInt(order + LEVEL_HANDLE_OFFSET, levelHandle);
+    }
+
+    static long getOrderId(long order) {
+        return UnsafeApi.getLong(order + ORDER_ID_OFFSET);
+    }
+
+    static void setOrderId(long order, long orderId) {
+        UnsafeApi.putLong(order + ORDER_ID_OFFSET, orderId);
+    }
+
+    static long getExchangeOrderId(long order) {
+        return UnsafeApi.getLong(order + EXCHANGE_ORDER_ID_OFFSET);
+    }
+
+    static void setExchangeOrderId(long order, long exchangeOrderId) {
+        UnsafeApi.putLong(order + EXCHANGE_ORDER_ID_OFFSET, exchangeOrderId);
+    }
+
+    static int getOpenQuantity(long order) {
+        return UnsafeApi.getInt(order + OPEN_QUANTITY_OFFSET);
+    }
+
+    static void setOpenQuantity(long order, int quantity) {
+        UnsafeApi.putInt(order + OPEN_QUANTITY_OFFSET, quantity);
+    }
+
+    static int getFilledQuantity(long order) {
+        return UnsafeApi.getInt(order + FILLED_QUANTITY_OFFSET);
+    }
+
+    static void setFilledQuantity(long order, int quantity) {
+        UnsafeApi.putInt(order + FILLED_QUANTITY_OFFSET, quantity);
+    }
+}

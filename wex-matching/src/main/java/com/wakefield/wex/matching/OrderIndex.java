@@ -1,0 +1,113 @@
+package com.wakefield.wex.matching;
+
+import static com.wakefield.wex.matching.RecordPool.NULL;
+
+import java.util.concurrent.ThreadLocalRandom;
+import org.agrona.UnsafeApi;
+
+/**
+ * Finds a resting order by session and first order ID.
+ *
+ * <p>This is a linear hash table (Litwin, 1980), chained through the order records. It grows by splitting one bucket at
+ * a time, so there is no rehash pause. The hash is seeded per instance, so a member cannot choose colliding IDs.
+ * Nothing iterates over the table, so the seed never affects a report or a snapshot.
+ */
+final class OrderIndex {
+    private static final int BUCKETS_PER_ORDER = 3;
+    static final int BYTES_PER_ORDER = BUCKETS_PER_ORDER * Integer.BYTES;
+
+    /** Order IDs that differ only in this many low bits have their buckets in one cache line. */
+    private static final int LINE_BITS = 4;
+
+    private static final int INITIAL_BUCKET_COUNT = 64;
+    private static final long MIX_MULTIPLIER = 0x9e37_79b9_7f4a_7c15L;
+
+    private final long orderIdSeed = ThreadLocalRandom.current().nextLong() | 1;
+    private final long sessionSeed = ThreadLocalRandom.current().nextLong() | 1;
+    private final RecordPool orders;
+    private final PagedArray buckets;
+    private int bucketCount = 1;
+
+    /** One less than the smallest power of two that is at least {@link #bucketCount}. */
+    private int bucketMask;
+
+    private int orderCount;
+
+    OrderIndex(NativeMemory memory, RecordPool orders) {
+        this.orders = orders;
+        buckets = new PagedArray(memory, Integer.BYTES);
+        buckets.extendTo(0);
+        UnsafeApi.putInt(buckets.getAddress(0), NULL);
+        growTo(INITIAL_BUCKET_COUNT);
+    }
+
+    int getOrderCount() {
+        return orderCount;
+    }
+
+    void reserveCapacity(int capacity) {
+        growTo(capacity * BUCKETS_PER_ORDER);
+    }
+
+    /** Returns the order's handle, or {@code NULL}. */
+    int find(int session, long firstOrderId) {
+        int handle = UnsafeApi.getInt(getBucket(session, firstOrderId));
+        while (handle != NULL) {
+            long order = orders.getAddress(handle);
+            if (Order.getFirstOrderId(order) == firstOrderId && Order.getSession(order) == session) {
+                break;
+            }
+            handle = UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
+        }
+        return handle;
+    }
+
+    void add(int handle, long order) {
+        link(handle, order);
+        reserveCapacity(++orderCount);
+    }
+
+    void remove(int handle, long order) {
+        long link = getBucket(Order.getSession(order), Order.getFirstOrderId(order));
+        while (UnsafeApi.getInt(link) != handle) {
+            link = orders.getAddress(UnsafeApi.getInt(link)) + Order.BUCKET_LINK_OFFSET;
+        }
+        UnsafeApi.putInt(link, UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET));
+        orderCount--;
+    }
+
+    private void link(int handle, long order) {
+        long bucket = getBucket(Order.getSession(order), Order.getFirstOrderId(order));
+        UnsafeApi.putInt(order + Order.BUCKET_LINK_OFFSET, UnsafeApi.getInt(bucket));
+        UnsafeApi.putInt(bucket, handle);
+    }
+
+    private long getBucket(int session, long firstOrderId) {
+        long seeded = (firstOrderId >>> LINE_BITS) * orderIdSeed + session * sessionSeed;
+        int lineHash = (int) (((seeded ^ (seeded >>> Integer.SIZE)) * MIX_MULTIPLIER) >>> Integer.SIZE);
+        int index = (lineHash ^ ((int) firstOrderId & ((1 << LINE_BITS) - 1))) & bucketMask;
+        return buckets.getAddress(index < bucketCount ? index : index & (bucketMask >>> 1));
+    }
+
+    private void growTo(int minBucketCount) {
+        while (bucketCount < minBucketCount) {
+            splitBucket();
+        }
+    }
+
+    private void splitBucket() {
+        int newIndex = bucketCount++;
+        bucketMask |= newIndex;
+        buckets.extendTo(newIndex);
+        long oldBucket = buckets.getAddress(newIndex & (bucketMask >>> 1));
+        int handle = UnsafeApi.getInt(oldBucket);
+        UnsafeApi.putInt(oldBucket, NULL);
+        UnsafeApi.putInt(buckets.getAddress(newIndex), NULL);
+        while (handle != NULL) {
+            long order = orders.getAddress(handle);
+            int next = UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
+            link(handle, order);
+            handle = next;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package com.wakefield.wex.matching;
+
+import static com.wakefield.wex.matching.RecordPool.NULL;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Operations on intrusive doubly linked lists of orders. {@code header} is the address of a list's first and last
+ * handles, and {@code linksOffset} selects the pair of links in each {@link Order}.
+ *
+ * <p>Neighbors are written but never read, so a cache miss on one does not stall the pipeline.
+ */
+final class OrderList {
+    static final int HEADER_BYTES = 8;
+
+    // A header has the layout of a pair of links: its next order is the first, and its previous order is the last.
+    private static final int NEXT_OFFSET = 0;
+    private static final int PREVIOUS_OFFSET = 4;
+
+    private OrderList() {}
+
+    static void clear(long header) {
+        UnsafeApi.putLong(header, 0);
+    }
+
+    static int getFirst(long header) {
+        return UnsafeApi.getInt(header + NEXT_OFFSET);
+    }
+
+    static int getNext(long order, int linksOffset) {
+        return UnsafeApi.getInt(order + linksOffset + NEXT_OFFSET);
+    }
+
+    static void append(RecordPool orders, long header, int linksOffset, int handle, long order) {
+        int last = UnsafeApi.getInt(header + PREVIOUS_OFFSET);
+        UnsafeApi.putInt(order + linksOffset + NEXT_OFFSET, NULL);
+        UnsafeApi.putInt(order + linksOffset + PREVIOUS_OFFSET, last);
+        UnsafeApi.putInt(header + PREVIOUS_OFFSET, handle);
+        UnsafeApi.putInt(getLinks(orders, header, linksOffset, last) + NEXT_OFFSET, handle);
+    }
+
+    static void remove(RecordPool orders, long header, int linksOffset, long order) {
+        int next = getNext(order, linksOffset);
+        int previous = UnsafeApi.getInt(order + linksOffset + PREVIOUS_OFFSET);
+        UnsafeApi.putInt(getLinks(orders, header, linksOffset, previous) + NEXT_OFFSET, next);
+        UnsafeApi.putInt(getLinks(orders, header, linksOffset, next) + PREVIOUS_OFFSET, previous);
+    }
+
+    private static long getLinks(RecordPool orders, long header, int linksOffset, int handle) {
+        return handle == NULL ? header : orders.getAddress(handle) + linksOffset;
+    }
+}

@@ -1,0 +1,46 @@
+package com.wakefield.wex.matching;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Allocates fixed-size records, identified by 32-bit handles. The most recently freed record is reused first, because
+ * it is the most likely to be cached.
+ */
+class RecordPool extends PagedArray {
+    /** The handle of no record. */
+    static final int NULL = 0;
+
+    /** Leaves the high bits of a handle free for the tag in {@link PriceTrie}. */
+    static final int MAX_RECORD_COUNT = (1 << 28) - 1;
+
+    private int highestHandle;
+    private int firstFreeHandle = NULL;
+
+    RecordPool(NativeMemory memory, int recordBytes) {
+        super(memory, recordBytes);
+    }
+
+    /** Returns the handle of an uninitialized record. */
+    final int allocate() {
+        int handle = firstFreeHandle;
+        if (handle == NULL) {
+            return allocateUnused();
+        }
+        firstFreeHandle = UnsafeApi.getInt(getAddress(handle));
+        return handle;
+    }
+
+    /** Recycles a record, overwriting its first four bytes. */
+    final void free(int handle) {
+        UnsafeApi.putInt(getAddress(handle), firstFreeHandle);
+        firstFreeHandle = handle;
+    }
+
+    private int allocateUnused() {
+        if (highestHandle == MAX_RECORD_COUNT) {
+            throw new IllegalStateException("a partition holds at most " + MAX_RECORD_COUNT + " resting orders");
+        }
+        extendTo(highestHandle + 1);
+        return ++highestHandle;
+    }
+}
