@@ -45,7 +45,7 @@
 
   <composite name="Request" description="An order message. Fields that its action does not use are zero.">
     <type name="requestId" primitiveType="int64" description="Chosen by the member and echoed in the answer."/>
-    <type name="orderId" primitiveType="int64" description="The new client order ID; 0 in a cancel."/>
+    <type name="orderId" primitiveType="int64" description="The new client order ID; 0 in a new cancel."/>
     <type name="firstOrderId" primitiveType="int64" description="The target of a cancel or replace."/>
     <type name="symbol" primitiveType="int64" description="ASCII, padded with NUL bytes."/>
     <type name="price" primitiveType="int32" description="In units of $0.0001."/>

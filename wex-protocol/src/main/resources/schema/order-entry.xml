@@ -74,8 +74,9 @@
   <sbe:message name="StreamOpened" id="14" description="Precedes the reports of one stream on this connection.">
     <field name="lastReportSequence" id="1" type="int64" description="The stream's newest report at login."/>
     <field name="highestOrderId" id="2" type="int64" description="The session's mark in this partition."/>
-    <field name="session" id="3" type="int32"/>
-    <field name="partition" id="4" type="uint16"/>
+    <field name="nextReportSequence" id="3" type="int64" description="The first report on this connection."/>
+    <field name="session" id="4" type="int32"/>
+    <field name="partition" id="5" type="uint16"/>
   </sbe:message>
 
   <sbe:message name="OrderRequest" id="15">

@@ -39,9 +39,10 @@
     <field name="loginToken" id="1" type="int64"/>
     <field name="highestOrderId" id="2" type="int64"/>
     <field name="lastReportSequence" id="3" type="int64"/>
-    <field name="session" id="4" type="int32"/>
-    <field name="loginNumber" id="5" type="int32"/>
-    <field name="endsReplay" id="6" type="BooleanType" description="Set once for each SubscribeReports."/>
+    <field name="appliedPosition" id="4" type="int64" description="The journal position that this status reflects."/>
+    <field name="session" id="5" type="int32"/>
+    <field name="loginNumber" id="6" type="int32"/>
+    <field name="endsReplay" id="7" type="BooleanType" description="Set once for each SubscribeReports."/>
   </sbe:message>
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">

@@ -31,7 +31,7 @@
     <field name="appliedPosition" id="6" type="int64"/>
     <field name="stateHash" id="7" type="int64" description="At appliedPosition."/>
     <field name="sentNs" id="8" type="int64" description="On the sender's monotonic clock."/>
-    <field name="echoedNs" id="9" type="int64" description="The receiver's last sentNs plus its age, or null."/>
+    <field name="echoedNs" id="9" type="int64" description="The last sentNs received on this connection, or 0."/>
     <field name="generations" id="10" type="Generations"/>
     <field name="role" id="11" type="ReplicaRole"/>
     <field name="divergentPeerCount" id="12" type="uint8" description="Peers whose stateHash differs."/>

@@ -67,11 +67,14 @@ public final class Connector implements AutoCloseable {
     }
 
     private void reconnect() {
+        connection = connect();
+    }
+
+    private void selectNextEndpoint() {
         endpointIndex = (endpointIndex + 1) % endpoints.size();
         if (endpointIndex == 0) {
             retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
         }
-        connection = connect();
     }
 
     private final class AttemptHandler implements ConnectionHandler {
@@ -93,6 +96,10 @@ public final class Connector implements AutoCloseable {
             handler.onClose(source, reason, message);
             if (loop.getNowNs() - openedNs > MAX_RETRY_DELAY_NS) {
                 retryDelayNs = MIN_RETRY_DELAY_NS;
+            }
+            // A rejected login is not a failure of the endpoint.
+            if (reason != DisconnectReason.LOGIN_REJECTED) {
+                selectNextEndpoint();
             }
             if (!closed) {
                 retryTimer.schedule(loop.getRandom().nextLong(retryDelayNs / 2, retryDelayNs));

@@ -1,0 +1,188 @@
+package com.wakefield.wex.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Refusal;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.LoginRejectReason;
+import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Connector;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.BitSet;
+import java.util.List;
+
+/** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
+final class SessionConnection implements ConnectionHandler {
+    private static final ConnectionOptions CONNECTION_OPTIONS =
+            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2));
+
+    private final SessionOptions options;
+    private final SessionListener listener;
+    private final RetryQueue retryQueue;
+    private final StreamPositions positions = new StreamPositions();
+    private final BitSet openedPartitions = new BitSet();
+    private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
+    private final ReportDecoder reportDecoder = new ReportDecoder();
+    private final Connector connector;
+    private int loginNumber;
+    private int partitionCount = MarketRules.MAX_PARTITION_COUNT;
+    private int session;
+    private long highestMark;
+    private boolean loggedIn;
+    private boolean closed;
+
+    SessionConnection(EventLoop loop, SessionOptions options, SessionListener listener, RetryQueue retryQueue) {
+        this.options = options;
+        this.listener = listener;
+        this.retryQueue = retryQueue;
+        for (StreamPosition position : options.resumePositions()) {
+            positions.set(position.session(), position.partition(), position.lastReportSequence());
+        }
+        this.connector = new Connector(loop, options.gateways(), CONNECTION_OPTIONS, options.credentials(), this);
+    }
+
+    boolean isLoggedIn() {
+        return loggedIn;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    long getHighestMark() {
+        return highestMark;
+    }
+
+    List<StreamPosition> getStreamPositions() {
+        return positions.toList();
+    }
+
+    /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
+    void send(RequestDecoder request) {
+        if (loggedIn) {
+            Requests.copy(
+                    request, connector.getConnection().append(requestEncoder).request());
+        }
+    }
+
+    void close() {
+        closed = true;
+        loggedIn = false;
+        connector.close();
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        for (StreamPosition position : positions.toList()) {
+            connection
+                    .append(new ResumeStreamEncoder())
+                    .lastReportSequence(position.lastReportSequence())
+                    .session(position.session())
+                    .partition(position.partition());
+        }
+        // After the first login, a stream whose start was never received may hold reports of this object's requests.
+        boolean hasLoggedInBefore = session != 0;
+        connection
+                .append(new LoginEncoder())
+                .tradingDay(options.tradingDay())
+                .loginNumber(++loginNumber)
+                .replayStart(hasLoggedInBefore ? ReplayStart.START_OF_DAY : options.replayStart());
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+        switch (frame.getType()) {
+            case ReportDecoder.TEMPLATE_ID -> onReport(frame.decode(reportDecoder));
+            case StreamOpenedDecoder.TEMPLATE_ID -> onStreamOpened(frame.decode(new StreamOpenedDecoder()));
+            case LoginAcceptedDecoder.TEMPLATE_ID ->
+                onLoginAccepted(connection, frame.decode(new LoginAcceptedDecoder()));
+            case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
+            default -> throw frame.createUnexpectedTypeException();
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, DisconnectReason reason, String message) {
+        loggedIn = false;
+        if (closed) {
+            return;
+        }
+        String cause = "gateway " + connector.getEndpoint() + ": " + message;
+        if (reason == DisconnectReason.AUTHENTICATION_FAILED || reason == DisconnectReason.UNSUPPORTED_VERSION) {
+            terminate(cause);
+        } else {
+            listener.onDisconnect(cause);
+        }
+    }
+
+    private void onReport(ReportDecoder report) {
+        if (report.reportSequence() != 0) {
+            positions.advance(report);
+        }
+        if (report.requestId() != 0) {
+            retryQueue.onAnswer(report, partitionCount);
+        }
+        listener.onReport(report);
+    }
+
+    private void onStreamOpened(StreamOpenedDecoder stream) {
+        positions.set(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
+        openedPartitions.set(stream.partition());
+        highestMark = Math.max(highestMark, stream.highestOrderId());
+        listener.onStreamOpened(stream);
+    }
+
+    private void onLoginAccepted(Connection connection, LoginAcceptedDecoder accepted) {
+        session = accepted.session();
+        partitionCount = accepted.partitionCount();
+        loggedIn = true;
+        retryQueue.resend(connection).forEach(this::answerUnavailable);
+        listener.onLogin();
+    }
+
+    private void onLoginRejected(LoginRejectedDecoder rejected) {
+        loggedIn = false;
+        // Once every partition has accepted a login of this object, a higher number can only be another host's.
+        boolean hasOwnedSession = openedPartitions.cardinality() == partitionCount;
+        if (rejected.reason() == LoginRejectReason.STALE_LOGIN_NUMBER && !hasOwnedSession) {
+            loginNumber = rejected.loginNumber();
+            return;
+        }
+        terminate(
+                switch (rejected.reason()) {
+                    case STALE_LOGIN_NUMBER, SUPERSEDED ->
+                        "another login took over with number " + rejected.loginNumber();
+                    case WRONG_TRADING_DAY ->
+                        "tradingDay is " + options.tradingDay() + ", expected " + rejected.tradingDay();
+                    case INVALID_RESUME_POSITION -> "a resume position names a stream or report that does not exist";
+                    default -> "login rejected with reason " + rejected.reasonRaw();
+                });
+    }
+
+    private void answerUnavailable(RequestDecoder request) {
+        Refusal refusal = new Refusal();
+        onReport(refusal.encode(request, session, 0, ReportType.UNAVAILABLE, Reason.NONE)
+                .decode(reportDecoder));
+    }
+
+    private void terminate(String cause) {
+        close();
+        listener.onTerminate("session " + options.credentials().username() + " ended: " + cause);
+    }
+}

@@ -1,0 +1,22 @@
+package com.wakefield.wex.client;
+
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+
+/** Receives the events of a {@link TradingSession} on its event loop. A callback may send requests. */
+@FunctionalInterface
+public interface SessionListener extends ReportListener {
+    /** A login has completed, the first or a later one. */
+    default void onLogin() {}
+
+    /** A stream starts or resumes. Called for each stream after each login, before its reports. */
+    default void onStreamOpened(StreamOpenedDecoder stream) {}
+
+    /** A connection or a connection attempt failed. The session reconnects by itself. */
+    default void onDisconnect(String cause) {}
+
+    /** The exchange refused the session, or another host took it over. The session does not reconnect. */
+    default void onTerminate(String cause) {
+        throw new IllegalStateException(cause);
+    }
+}

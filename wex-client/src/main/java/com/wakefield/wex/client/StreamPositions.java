@@ -1,0 +1,39 @@
+package com.wakefield.wex.client;
+
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/** The last report delivered from each stream of a session. */
+final class StreamPositions {
+    private static final long UNKNOWN = -1;
+
+    private final Long2LongHashMap lastSequences = new Long2LongHashMap(UNKNOWN);
+
+    void set(int session, int partition, long lastReportSequence) {
+        lastSequences.put(composeKey(session, partition), lastReportSequence);
+    }
+
+    /** Records a sequenced report, which must be the next of its stream. */
+    void advance(ReportDecoder report) {
+        long key = composeKey(report.session(), report.partition());
+        long sequence = report.reportSequence();
+        if (!lastSequences.replace(key, sequence - 1, sequence)) {
+            throw new ProtocolException("report " + sequence + " of session " + report.session() + " in partition "
+                    + report.partition() + " does not follow report " + lastSequences.get(key));
+        }
+    }
+
+    List<StreamPosition> toList() {
+        List<StreamPosition> positions = new ArrayList<>();
+        lastSequences.forEachLong(
+                (key, sequence) -> positions.add(new StreamPosition((int) (key >> Integer.SIZE), (int) key, sequence)));
+        return positions;
+    }
+
+    private static long composeKey(int session, int partition) {
+        return ((long) session << Integer.SIZE) | partition;
+    }
+}

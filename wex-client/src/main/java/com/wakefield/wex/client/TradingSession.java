@@ -1,0 +1,134 @@
+package com.wakefield.wex.client;
+
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A member's session or drop copy. It logs in, reconnects, resumes and resends unanswered requests by itself, and
+ * delivers each report once, in the order of its partition. Use it only on the thread of its {@link EventLoop}.
+ *
+ * <p>Each sending method returns at once with the request ID that the answer will carry. Requests made while the
+ * session is not logged in are sent after the next login. Order IDs must increase throughout the trading day. Encode
+ * symbols with {@link Symbols#encode}; prices are in units of $0.0001.
+ */
+public final class TradingSession implements AutoCloseable {
+    /** Sending throws {@link IllegalStateException} while this many requests are unanswered. */
+    public static final int MAX_UNANSWERED_COUNT = 4_000_000;
+
+    private final RetryQueue retryQueue;
+    private final SessionConnection connection;
+    private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
+    private final RequestEncoder requestEncoder = new RequestEncoder().wrap(requestBuffer, 0);
+    private final RequestDecoder requestDecoder = new RequestDecoder().wrap(requestBuffer, 0);
+
+    public TradingSession(EventLoop loop, SessionOptions options, SessionListener listener) {
+        // Starting from the time keeps request IDs distinct from those in the replayed reports of an earlier process.
+        retryQueue = new RetryQueue(loop.getClock().getWallClockNs());
+        connection = new SessionConnection(loop, options, listener, retryQueue);
+    }
+
+    /** Enters a limit order. */
+    public long enter(long orderId, long symbol, Side side, int quantity, int price, TimeInForce timeInForce) {
+        startRequest(Action.ENTER, orderId, symbol, quantity)
+                .side(side)
+                .price(price)
+                .timeInForce(timeInForce);
+        return send(requestDecoder);
+    }
+
+    /** Enters a market order. What cannot trade at once is canceled. */
+    public long enterMarket(long orderId, long symbol, Side side, int quantity, TimeInForce timeInForce) {
+        startRequest(Action.ENTER, orderId, symbol, quantity)
+                .side(side)
+                .orderType(OrderType.MARKET)
+                .timeInForce(timeInForce);
+        return send(requestDecoder);
+    }
+
+    /** Gives the order entered as {@code firstOrderId} a new ID, a price, and a total that includes its fills. */
+    public long replace(long orderId, long firstOrderId, long symbol, int totalQuantity, int price) {
+        startRequest(Action.REPLACE, orderId, symbol, totalQuantity)
+                .firstOrderId(firstOrderId)
+                .price(price);
+        return send(requestDecoder);
+    }
+
+    /** Cancels the order entered as {@code firstOrderId}. */
+    public long cancel(long firstOrderId, long symbol) {
+        return reduce(firstOrderId, symbol, 0);
+    }
+
+    /** Lowers the total of the order entered as {@code firstOrderId}, fills included. It keeps its priority. */
+    public long reduce(long firstOrderId, long symbol, int totalQuantity) {
+        startRequest(Action.CANCEL, 0, symbol, totalQuantity).firstOrderId(firstOrderId);
+        return send(requestDecoder);
+    }
+
+    /** Cancels the session's earlier orders in {@code symbol}. For {@link Symbols#ALL}, each partition answers. */
+    public long massCancel(long orderId, long symbol) {
+        startRequest(Action.MASS_CANCEL, orderId, symbol, 0);
+        return send(requestDecoder);
+    }
+
+    /** Sends a copy of {@code request}, with its request ID set to {@link #getNextRequestId()}. */
+    public long send(RequestDecoder request) {
+        if (connection.isClosed()) {
+            throw new IllegalStateException("the session is closed");
+        }
+        if (retryQueue.size() >= MAX_UNANSWERED_COUNT) {
+            throw new IllegalStateException(MAX_UNANSWERED_COUNT + " requests are already unanswered");
+        }
+        RequestDecoder stored = retryQueue.add(Requests.checkFormat(request));
+        connection.send(stored);
+        return stored.requestId();
+    }
+
+    public long getNextRequestId() {
+        return retryQueue.getNextRequestId();
+    }
+
+    /** Returns the highest order ID sent by this object or reported by a partition at login. */
+    public long getHighestOrderId() {
+        return Math.max(retryQueue.getHighestOrderId(), connection.getHighestMark());
+    }
+
+    public int getUnansweredCount() {
+        return retryQueue.size();
+    }
+
+    public boolean isLoggedIn() {
+        return connection.isLoggedIn();
+    }
+
+    /** Returns the last delivered report of each stream, from which a later process can resume. */
+    public List<StreamPosition> getStreamPositions() {
+        return connection.getStreamPositions();
+    }
+
+    /** Logs out. Open orders stay in the book, and unanswered requests may or may not take effect. */
+    @Override
+    public void close() {
+        connection.close();
+    }
+
+    private RequestEncoder startRequest(Action action, long orderId, long symbol, int quantity) {
+        return requestEncoder
+                .action(action)
+                .orderId(orderId)
+                .firstOrderId(0)
+                .symbol(symbol)
+                .quantity(quantity)
+                .price(0)
+                .side(Side.NONE)
+                .orderType(OrderType.LIMIT)
+                .timeInForce(TimeInForce.DAY);
+    }
+}

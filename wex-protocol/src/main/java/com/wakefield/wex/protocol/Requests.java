@@ -1,0 +1,44 @@
+package com.wakefield.wex.protocol;
+
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+
+/** Properties of an order message that gateways and replicas both need. */
+public final class Requests {
+    private Requests() {}
+
+    /**
+     * Checks the fields without which {@code request} has no meaning. The matcher validates all others.
+     *
+     * @throws ProtocolException if the action is undefined or the reserved byte is set
+     */
+    public static RequestDecoder checkFormat(RequestDecoder request) {
+        Action action = request.action();
+        if (action == Action.SBE_UNKNOWN || action == Action.NULL_VAL) {
+            throw new ProtocolException("request has undefined action " + request.actionRaw());
+        }
+        if (request.reserved() != 0) {
+            throw new ProtocolException("request has reserved byte " + request.reserved() + ", expected 0");
+        }
+        return request;
+    }
+
+    /** Returns whether {@code action} only removes orders, in which case overload never refuses it. */
+    public static boolean isCancel(Action action) {
+        return action == Action.CANCEL || action == Action.MASS_CANCEL;
+    }
+
+    /** Returns whether {@code request} goes to every partition, each of which answers it. */
+    public static boolean isForAllPartitions(RequestDecoder request) {
+        return request.action() == Action.MASS_CANCEL && request.symbol() == Symbols.ALL;
+    }
+
+    /** Copies all fields of {@code source} to {@code destination}. */
+    public static RequestEncoder copy(RequestDecoder source, RequestEncoder destination) {
+        destination
+                .buffer()
+                .putBytes(destination.offset(), source.buffer(), source.offset(), RequestDecoder.ENCODED_LENGTH);
+        return destination;
+    }
+}
