@@ -1,0 +1,76 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.Journal;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.LogCursor;
+import com.wakefield.wex.replication.log.OutputAppender;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.OptionalLong;
+import org.agrona.DirectBuffer;
+
+/** Applies saved entries to the state machine, and remembers the state hash after each recent one. */
+final class Applier<S extends StateMachine> {
+    private static final int HASH_HISTORY_LENGTH = 4096;
+
+    private final S stateMachine;
+    private final OutputAppender output;
+    private final LogCursor cursor;
+    private final LogRecord entry = new LogRecord();
+    private final long[] positionHistory = new long[HASH_HISTORY_LENGTH];
+    private final long[] hashHistory = new long[HASH_HISTORY_LENGTH];
+    private long historyCount;
+    private long epoch;
+
+    Applier(EventLoop loop, Journal journal, OutputAppender output, S stateMachine, JournalEnd appliedEnd) {
+        this.stateMachine = stateMachine;
+        this.output = output;
+        this.epoch = appliedEnd.lastEpoch();
+        this.cursor = new LogCursor(loop, journal, appliedEnd.position(), this::applyEntries);
+        recordHash(appliedEnd.position());
+    }
+
+    S getStateMachine() {
+        return stateMachine;
+    }
+
+    /** Returns the end of the last applied batch of entries. */
+    long getPosition() {
+        return cursor.getPosition();
+    }
+
+    /** Returns the epoch of the last applied entry. */
+    long getEpoch() {
+        return epoch;
+    }
+
+    /** Applies one batch of the entries up to {@code savedPosition} and returns its length. */
+    int applyUpTo(long savedPosition) {
+        return cursor.poll(savedPosition);
+    }
+
+    /** Returns the state hash after the entry that ends at {@code position}, if it is still remembered. */
+    OptionalLong findStateHash(long position) {
+        for (long count = historyCount; count > Math.max(0, historyCount - HASH_HISTORY_LENGTH); count--) {
+            int index = (int) ((count - 1) % HASH_HISTORY_LENGTH);
+            if (positionHistory[index] == position) {
+                return OptionalLong.of(hashHistory[index]);
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private void applyEntries(DirectBuffer entries, int firstOffset, int length) {
+        for (int offset = firstOffset; offset < firstOffset + length; offset += entry.getLength()) {
+            stateMachine.apply(entry.wrap(entries, offset), output);
+            epoch = entry.getEpoch();
+            recordHash(entry.getEndPosition());
+        }
+    }
+
+    private void recordHash(long position) {
+        int index = (int) (historyCount++ % HASH_HISTORY_LENGTH);
+        positionHistory[index] = position;
+        hashHistory[index] = stateMachine.getStateHash();
+    }
+}

@@ -1,0 +1,185 @@
+package com.wakefield.wex.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.AppendAckEncoder;
+import com.wakefield.wex.protocol.codec.AppendDecoder;
+import com.wakefield.wex.protocol.codec.FollowRequestEncoder;
+import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.log.Journal;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a replica does while another is primary: it reconciles its journal with the primary's, appends and acknowledges
+ * entries, and completes its recovery.
+ */
+final class BackupRole {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupRole.class);
+
+    private final ReplicaState state;
+    private final PeerSet peerSet;
+    private final Storage<?> storage;
+    private final Journal journal;
+    private final SnapshotTransfer<?> snapshotTransfer;
+    private final Consumer<String> haltAction;
+    private final AppendDecoder appendDecoder = new AppendDecoder();
+    private final AppendAckEncoder ackEncoder = new AppendAckEncoder();
+
+    private @Nullable Peer primary;
+    private boolean reconciled;
+    private long recoveryPosition;
+    private long primaryStoredPosition;
+    private long primarySavedPosition;
+    private long acknowledgedPosition;
+
+    BackupRole(
+            ReplicaState state,
+            PeerSet peerSet,
+            Storage<?> storage,
+            SnapshotTransfer<?> snapshotTransfer,
+            Consumer<String> haltAction) {
+        this.state = state;
+        this.peerSet = peerSet;
+        this.storage = storage;
+        this.journal = storage.getJournal();
+        this.snapshotTransfer = snapshotTransfer;
+        this.haltAction = haltAction;
+    }
+
+    /** Returns whether this replica follows a live primary and has applied nearly all that it knows to be saved. */
+    boolean isCurrent(long nowNs) {
+        return reconciled
+                && requireNonNull(primary).isAlive(nowNs)
+                && primarySavedPosition - storage.getApplier().getPosition() <= RecordBuffer.BATCH_LENGTH;
+    }
+
+    void stopFollowing() {
+        primary = null;
+        reconciled = false;
+        primaryStoredPosition = 0;
+        primarySavedPosition = 0;
+        acknowledgedPosition = 0;
+        snapshotTransfer.cancelDownload();
+    }
+
+    void onDisconnect(Peer peer) {
+        if (peer == primary) {
+            stopFollowing();
+        }
+    }
+
+    void doWork() {
+        if (primary == null) {
+            startFollowing();
+        } else if (reconciled) {
+            state.advanceSavedPosition(Math.min(primarySavedPosition, journal.getEndPosition()));
+            long storedPosition = storage.getSyncer().getStoredPosition();
+            if (state.isRecovering()) {
+                checkRecovery(storedPosition);
+            }
+            if (!state.isRecovering()) {
+                acknowledge(primary, storedPosition);
+            }
+        }
+    }
+
+    void onFollowResponse(Peer peer, FollowResponseDecoder response) {
+        if (peer != primary || response.epoch() != state.getEpoch() || reconciled) {
+            return;
+        }
+        switch (response.result()) {
+            case ACCEPTED -> reconciled = true;
+            case TRUNCATE -> {
+                JournalEnd ownEnd = journal.getIndex().getEndOfEpoch(response.commonEpoch());
+                truncateJournal(Math.min(ownEnd.position(), response.position()));
+                sendFollowRequest(peer, true);
+            }
+            case INSTALL_SNAPSHOT ->
+                snapshotTransfer.download(peer, response.position(), installed -> sendFollowRequest(peer, installed));
+            default -> throw new ProtocolException("undefined follow result " + response.resultRaw());
+        }
+    }
+
+    void onAppend(Peer peer, Frame frame) {
+        AppendDecoder append = frame.decode(appendDecoder);
+        if (peer == primary && append.epoch() == state.getEpoch() && reconciled) {
+            journal.appendEntries(frame.getBuffer(), frame.getPayloadOffset(append), frame.getPayloadLength(append));
+            primaryStoredPosition = append.storedPosition();
+            primarySavedPosition = append.savedPosition();
+        }
+    }
+
+    private void startFollowing() {
+        Peer candidate = peerSet.findPrimary();
+        if (candidate == null || (state.isRecovering() && !isEpochConfirmed())) {
+            return;
+        }
+        primary = candidate;
+        recoveryPosition = candidate.getStatus().journalEnd().position();
+        LOG.info("following {} in epoch {} from position {}", candidate, state.getEpoch(), journal.getEndPosition());
+        sendFollowRequest(candidate, true);
+    }
+
+    /** This replica may have voted in an epoch that it has forgotten. If so, one of the other two has that epoch. */
+    private boolean isEpochConfirmed() {
+        for (Peer peer : peerSet.getPeers()) {
+            if (!peer.hasAnswered() || peer.getStatus().epoch() > state.getEpoch()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void sendFollowRequest(Peer peer, boolean acceptsSnapshot) {
+        JournalEnd end = storage.getJournalEnd();
+        peer.getConnection()
+                .append(new FollowRequestEncoder())
+                .epoch(state.getEpoch())
+                .lastEpoch(end.lastEpoch())
+                .endPosition(end.position())
+                .acceptsSnapshot(Booleans.encode(acceptsSnapshot));
+    }
+
+    private void truncateJournal(long position) {
+        long savedPosition =
+                Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
+        if (position < savedPosition) {
+            haltAction.accept("the primary of epoch " + state.getEpoch() + " lacks the saved entries from position "
+                    + position + " to " + savedPosition);
+        }
+        LOG.info("removing the unsaved entries from position {} to {}", position, journal.getEndPosition());
+        journal.truncate(position);
+        storage.getSyncer().onJournalTruncated();
+    }
+
+    // Waiting for the state machine is not needed for safety. It keeps a replica that is far behind out of elections.
+    private void checkRecovery(long storedPosition) {
+        if (storedPosition >= recoveryPosition
+                && storage.getApplier().getPosition() >= Math.min(recoveryPosition, state.getSavedPosition())) {
+            LOG.info("recovered in epoch {} at position {}", state.getEpoch(), storedPosition);
+            state.setRole(ReplicaRole.BACKUP);
+        }
+    }
+
+    private void acknowledge(Peer peer, long storedPosition) {
+        if (storedPosition > acknowledgedPosition) {
+            acknowledgedPosition = storedPosition;
+            peer.getConnection().append(ackEncoder).epoch(state.getEpoch()).storedPosition(storedPosition);
+            peer.getConnection().flush();
+        }
+        // An entry of the current epoch in both this journal and the primary's is saved, before the primary knows it.
+        long sharedPosition = Math.min(storedPosition, primaryStoredPosition);
+        if (journal.getIndex().isInLastEpoch(state.getEpoch(), sharedPosition)) {
+            state.advanceSavedPosition(sharedPosition);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package com.wakefield.wex.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.nio.ByteBuffer;
+
+/** A text file that records why the replica set halted. While it exists, the replica refuses to start. */
+final class HaltMarker {
+    private static final String FILE_NAME = "halted.txt";
+    private static final int MAX_LENGTH = 4096;
+
+    private HaltMarker() {}
+
+    static void write(Disk disk, String cause) {
+        try (DiskFile file = disk.open(FILE_NAME)) {
+            file.write(UTF_8.encode(cause), 0);
+            file.sync();
+        }
+        disk.syncDirectory();
+    }
+
+    /** Throws {@link ReplicaStoppedException} with the recorded cause if the marker exists. */
+    static void checkAbsent(Disk disk) {
+        if (disk.exists(FILE_NAME)) {
+            ByteBuffer cause = ByteBuffer.allocate(MAX_LENGTH);
+            try (DiskFile file = disk.open(FILE_NAME)) {
+                file.read(cause, 0);
+            }
+            throw new ReplicaStoppedException(
+                    "the replica set is halted (" + FILE_NAME + " in " + disk + "): " + UTF_8.decode(cause.flip()));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package com.wakefield.wex.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
+import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
+import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
+import com.wakefield.wex.protocol.codec.RepairResponseEncoder;
+import com.wakefield.wex.replication.log.CachedLog;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces missing or damaged records of one log with a peer's, which are identical. It verifies everything before the
+ * snapshot that the replica started from, and also repairs what readers report. Backfilling the history of an empty
+ * disk is the case where every record is missing.
+ */
+final class LogRepairer {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRepairer.class);
+    private static final long RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+    private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
+    private static final long NO_REQUEST = -1;
+    private static final long DISK_ACCESS_PENDING = Long.MAX_VALUE;
+
+    private final EventLoop loop;
+    private final CachedLog log;
+    private final List<Peer> peers;
+    private final LongSupplier finalPosition;
+    private final Worker syncWorker;
+    private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+    private long verifiedPosition;
+    private long syncedPosition;
+
+    private long requestedPosition = NO_REQUEST;
+    private long nextStepNs;
+    private long repairedEndPosition = -1;
+    private int peerIndex;
+
+    /** {@code finalPosition} gives the end of the records that are on disk and can never change. */
+    LogRepairer(EventLoop loop, CachedLog log, List<Peer> peers, LongSupplier finalPosition) {
+        this.loop = loop;
+        this.log = log;
+        this.peers = peers;
+        this.finalPosition = finalPosition;
+        this.syncWorker = loop.createWorker("repair-sync");
+    }
+
+    /** Returns whether the log has been verified and synced from its start up to {@code position}. */
+    boolean isCompleteUpTo(long position) {
+        return syncedPosition >= position;
+    }
+
+    /** Takes the next step toward a log that is intact up to {@code limitPosition}. */
+    void poll(long nowNs, long limitPosition) {
+        if (nowNs < nextStepNs) {
+            return;
+        }
+
+        if (requestedPosition != NO_REQUEST) {
+            selectOtherPeer();
+        }
+        long damagedPosition = log.takeDamagedPosition();
+        if (damagedPosition >= 0) {
+            requestRecords(damagedPosition);
+        } else if (verifiedPosition < limitPosition) {
+            verifyBatch(verifiedPosition, limitPosition);
+        } else if (syncedPosition < verifiedPosition) {
+            syncRange(syncedPosition, verifiedPosition);
+        }
+    }
+
+    void onRequest(Connection connection, RepairRequestDecoder request) {
+        long position = request.position();
+        long limitPosition = Math.min(request.limitPosition(), finalPosition.getAsLong());
+        if (position < 0) {
+            throw new ProtocolException("position " + position + " is negative");
+        }
+        RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+        log.accessFiles(
+                files -> records.load(files, position, limitPosition),
+                length -> connection
+                        .append(new RepairResponseEncoder(), records.getBuffer(), 0, length)
+                        .position(position)
+                        .log(log.getKind()));
+    }
+
+    void onResponse(Frame frame, RepairResponseDecoder response) {
+        long position = requestedPosition;
+        if (position == NO_REQUEST || response.position() != position) {
+            return;
+        }
+        int length = Math.min(frame.getPayloadLength(response), RecordBuffer.BATCH_LENGTH);
+        batch.getBuffer().putBytes(0, frame.getBuffer(), frame.getPayloadOffset(response), length);
+        int validLength = batch.getValidLength(0, length, position);
+        if (validLength == 0) {
+            selectOtherPeer();
+            nextStepNs = loop.getNowNs() + RETRY_DELAY_NS;
+            return;
+        }
+        if (position != repairedEndPosition) {
+            LOG.warn("{} log is missing or damaged at position {}; copying it from a peer", log.getKind(), position);
+        }
+        repairedEndPosition = position + validLength;
+        requestedPosition = NO_REQUEST;
+        nextStepNs = DISK_ACCESS_PENDING;
+        log.storeInBackground(batch, validLength, () -> nextStepNs = 0);
+    }
+
+    private void verifyBatch(long position, long limitPosition) {
+        nextStepNs = DISK_ACCESS_PENDING;
+        log.accessFiles(files -> batch.load(files, position, limitPosition), length -> {
+            nextStepNs = 0;
+            verifiedPosition += length;
+            if (length == 0) {
+                requestRecords(position);
+            }
+        });
+    }
+
+    private void syncRange(long startPosition, long endPosition) {
+        nextStepNs = DISK_ACCESS_PENDING;
+        syncWorker.execute(
+                () -> {
+                    try (SegmentFiles files = log.openFiles()) {
+                        files.sync(startPosition, endPosition);
+                    }
+                },
+                () -> {
+                    LOG.info("{} log is intact up to position {}", log.getKind(), endPosition);
+                    syncedPosition = endPosition;
+                    nextStepNs = 0;
+                });
+    }
+
+    private void requestRecords(long position) {
+        Peer peer = peers.get(peerIndex);
+        boolean reachable = peer.isAlive(loop.getNowNs());
+        requestedPosition = position;
+        nextStepNs = loop.getNowNs() + (reachable ? RESPONSE_TIMEOUT_NS : RETRY_DELAY_NS);
+        if (reachable) {
+            peer.getConnection()
+                    .append(new RepairRequestEncoder())
+                    .position(position)
+                    .limitPosition(finalPosition.getAsLong())
+                    .log(log.getKind());
+        }
+    }
+
+    private void selectOtherPeer() {
+        requestedPosition = NO_REQUEST;
+        peerIndex = (peerIndex + 1) % peers.size();
+    }
+}

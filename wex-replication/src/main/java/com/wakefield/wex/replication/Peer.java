@@ -1,0 +1,116 @@
+package com.wakefield.wex.replication;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.transport.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** Another replica of the set: the connection to its current process, and the last status received on it. */
+final class Peer {
+    static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    private static final long MIN_TIMEOUT_NS = MILLISECONDS.toNanos(45);
+    private static final long MAX_DELAY_SAMPLE_NS = MILLISECONDS.toNanos(250);
+    private static final int DELAY_MULTIPLIER = 3;
+
+    /** The peak delay loses 1/128 per heartbeat, so it halves in about a second. */
+    private static final int DELAY_DECAY_DIVISOR = 128;
+
+    /** The fields of a PeerStatus message that the protocol acts on. */
+    record Status(long epoch, ReplicaRole role, JournalEnd journalEnd, JournalEnd syncedEnd) {}
+
+    private final int index;
+    private @Nullable Connection connection;
+    private @Nullable Status status;
+    private long remoteSentNs;
+    private long echoedNs;
+    private long peakDelayNs;
+
+    Peer(int index) {
+        this.index = index;
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    /** Returns the connection of a peer that {@link #isConnected}. */
+    Connection getConnection() {
+        return requireNonNull(connection);
+    }
+
+    void setConnection(@Nullable Connection connection) {
+        this.connection = connection;
+        status = null;
+        remoteSentNs = 0;
+        echoedNs = 0;
+    }
+
+    /**
+     * Returns whether the peer has answered a status of this process. The handshake's nonces and the echo prove that
+     * the answer was sent after this process started, and after the peer stopped listening to its predecessor.
+     */
+    boolean hasAnswered() {
+        return status != null;
+    }
+
+    /** Returns the newest status of a peer that {@link #hasAnswered}. */
+    Status getStatus() {
+        return requireNonNull(status);
+    }
+
+    boolean hasRole(ReplicaRole role) {
+        return status != null && status.role() == role;
+    }
+
+    boolean isPrimaryOf(long epoch) {
+        return hasRole(ReplicaRole.PRIMARY) && getStatus().epoch() == epoch;
+    }
+
+    long getRemoteSentNs() {
+        return remoteSentNs;
+    }
+
+    /** Returns how long this peer may be silent. It follows the recent peak of round trips and scheduling delays. */
+    long getTimeoutNs() {
+        return MIN_TIMEOUT_NS + DELAY_MULTIPLIER * peakDelayNs;
+    }
+
+    /** Returns whether messages from this peer are arriving. */
+    boolean isAlive(long nowNs) {
+        return hasAnswered() && nowNs - getConnection().getLastFrameNs() < getTimeoutNs();
+    }
+
+    /** Returns whether this peer has echoed a status sent after {@code timeNs}, which tests both directions. */
+    boolean hasEchoedSince(long timeNs) {
+        return hasAnswered() && echoedNs > timeNs;
+    }
+
+    void onStatus(PeerStatusDecoder message, long nowNs) {
+        remoteSentNs = message.sentNs();
+        if (message.echoedNs() == 0) {
+            return;
+        }
+        long delayNs = nowNs - (echoedNs == 0 ? message.echoedNs() : echoedNs + 2 * HEARTBEAT_INTERVAL_NS);
+        peakDelayNs = Math.max(Math.min(delayNs, MAX_DELAY_SAMPLE_NS), peakDelayNs - peakDelayNs / DELAY_DECAY_DIVISOR);
+        echoedNs = message.echoedNs();
+        status = new Status(
+                message.epoch(),
+                message.role(),
+                new JournalEnd(message.lastEpoch(), message.endPosition()),
+                new JournalEnd(message.syncedEpoch(), message.syncedPosition()));
+    }
+
+    @Override
+    public String toString() {
+        return "replica " + index;
+    }
+}

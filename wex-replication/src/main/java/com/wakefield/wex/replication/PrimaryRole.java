@@ -1,0 +1,168 @@
+package com.wakefield.wex.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.codec.AppendAckDecoder;
+import com.wakefield.wex.protocol.codec.AppendEncoder;
+import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
+import com.wakefield.wex.protocol.codec.FollowResponseEncoder;
+import com.wakefield.wex.protocol.codec.FollowResult;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.log.Journal;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.LogCursor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a replica does as primary: it seals entries, streams them to the backups, and learns which are saved. */
+final class PrimaryRole {
+    private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
+
+    /** Added to a peer's timeout before stepping down, which gains nothing unless the backups are really gone. */
+    private static final long STEP_DOWN_MARGIN_NS = MILLISECONDS.toNanos(200);
+
+    /** A backup with this much unsent output gets no more. It is later served from the cache or the disk. */
+    private static final int MAX_PENDING_BYTES = 256 * 1024;
+
+    private final EventLoop loop;
+    private final ReplicaState state;
+    private final PeerSet peerSet;
+    private final Storage<?> storage;
+    private final Journal journal;
+    private final List<BackupStream> streams = new ArrayList<>();
+    private final AppendEncoder appendEncoder = new AppendEncoder();
+    private long acknowledgedPosition;
+
+    PrimaryRole(EventLoop loop, ReplicaState state, PeerSet peerSet, Storage<?> storage) {
+        this.loop = loop;
+        this.state = state;
+        this.peerSet = peerSet;
+        this.storage = storage;
+        this.journal = storage.getJournal();
+    }
+
+    /** Starts the current epoch with an empty entry. Entries of older epochs count as saved once that one does. */
+    void start() {
+        state.setRole(ReplicaRole.PRIMARY);
+        acknowledgedPosition = 0;
+        sealEntry();
+    }
+
+    void stepDown(String cause) {
+        if (state.isPrimary()) {
+            LOG.warn("stepping down as primary: {}", cause);
+            state.setRole(ReplicaRole.BACKUP);
+            journal.discardOpenEntry();
+            streams.clear();
+        }
+    }
+
+    void sealEntry() {
+        journal.sealEntry(state.getEpoch(), loop.getClock().getWallClockNs());
+    }
+
+    int doWork() {
+        if (journal.hasOpenEntry()) {
+            sealEntry();
+        }
+        long savedPosition = Math.min(acknowledgedPosition, storage.getSyncer().getStoredPosition());
+        if (journal.getIndex().isInLastEpoch(state.getEpoch(), savedPosition)) {
+            state.advanceSavedPosition(savedPosition);
+        }
+        int sentLength = 0;
+        for (int index = 0; index < streams.size(); index++) {
+            sentLength += streams.get(index).send();
+        }
+        return sentLength;
+    }
+
+    /** Steps down unless a peer is reachable. A recovering peer counts, or a cold start could never finish. */
+    void checkBackups(long nowNs) {
+        for (Peer peer : peerSet.getPeers()) {
+            if (peer.hasEchoedSince(nowNs - peer.getTimeoutNs() - STEP_DOWN_MARGIN_NS)) {
+                return;
+            }
+        }
+        stepDown("no backup is reachable");
+    }
+
+    void onDisconnect(Peer peer) {
+        streams.removeIf(stream -> stream.peer == peer);
+    }
+
+    void onFollowRequest(Peer peer, FollowRequestDecoder request) {
+        if (!isPrimaryOf(request.epoch())) {
+            return;
+        }
+        onDisconnect(peer);
+        JournalEnd commonEnd = journal.getIndex().getEndOfEpoch(request.lastEpoch());
+        FollowResponseEncoder response = peer.getConnection()
+                .append(new FollowResponseEncoder())
+                .epoch(state.getEpoch())
+                .commonEpoch(commonEnd.lastEpoch())
+                .position(commonEnd.position());
+        long endPosition = request.endPosition();
+        if (!journal.getIndex().contains(new JournalEnd(request.lastEpoch(), endPosition))) {
+            response.result(FollowResult.TRUNCATE);
+        } else if (Booleans.decode(request.acceptsSnapshot())
+                && endPosition < storage.getSnapshotPosition()
+                && !journal.isCached(endPosition)) {
+            response.result(FollowResult.INSTALL_SNAPSHOT).position(storage.getSnapshotPosition());
+        } else {
+            response.result(FollowResult.ACCEPTED);
+            streams.add(new BackupStream(peer, endPosition));
+        }
+    }
+
+    void onAppendAck(AppendAckDecoder ack) {
+        if (isPrimaryOf(ack.epoch())) {
+            acknowledgedPosition = Math.max(acknowledgedPosition, ack.storedPosition());
+        }
+    }
+
+    private boolean isPrimaryOf(long epoch) {
+        return state.isPrimary() && epoch == state.getEpoch();
+    }
+
+    private final class BackupStream {
+        private final Peer peer;
+        private final Connection connection;
+        private final LogCursor cursor;
+        private long announcedStoredPosition;
+
+        BackupStream(Peer peer, long position) {
+            this.peer = peer;
+            this.connection = peer.getConnection();
+            this.cursor = new LogCursor(
+                    loop,
+                    journal,
+                    position,
+                    (entries, offset, length) -> fillHeader(connection.append(appendEncoder, entries, offset, length)));
+        }
+
+        int send() {
+            if (connection.getPendingBytes() >= MAX_PENDING_BYTES) {
+                return 0;
+            }
+            int length = cursor.poll(journal.getEndPosition());
+            if (announcedStoredPosition != storage.getSyncer().getStoredPosition()) {
+                fillHeader(connection.append(appendEncoder));
+            }
+            // Replication is on the path of every acknowledgement, so it does not wait for the end of the iteration.
+            connection.flush();
+            return length;
+        }
+
+        private void fillHeader(AppendEncoder append) {
+            announcedStoredPosition = storage.getSyncer().getStoredPosition();
+            append.epoch(state.getEpoch())
+                    .storedPosition(announcedStoredPosition)
+                    .savedPosition(state.getSavedPosition());
+        }
+    }
+}

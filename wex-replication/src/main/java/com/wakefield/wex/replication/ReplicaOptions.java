@@ -1,0 +1,46 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Endpoint;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The configuration of one replica.
+ *
+ * @param setName names the replica set; replicas of different sets refuse each other
+ * @param endpoints the replication endpoints of the three replicas
+ * @param index this replica's index in {@code endpoints}
+ * @param generations for each replica, the lowest generation that is accepted
+ * @param secret the password of the links between replicas
+ * @param syncBeforeAck whether a journal counts as a copy only after it is synced
+ * @param snapshotIntervalBytes the journal growth between snapshots
+ */
+public record ReplicaOptions(
+        String setName,
+        List<Endpoint> endpoints,
+        int index,
+        List<Integer> generations,
+        String secret,
+        boolean syncBeforeAck,
+        long snapshotIntervalBytes,
+        LogSizes logSizes) {
+    public static final int REPLICA_COUNT = 3;
+
+    public ReplicaOptions {
+        if (endpoints.size() != REPLICA_COUNT || generations.size() != REPLICA_COUNT) {
+            throw new IllegalArgumentException(setName + " has " + endpoints.size() + " replicas, expected 3");
+        }
+        Objects.checkIndex(index, REPLICA_COUNT);
+    }
+
+    /** Returns the username of replica {@code replicaIndex} on the links between replicas. */
+    String getUsername(int replicaIndex) {
+        return setName + "/" + replicaIndex;
+    }
+
+    @Override
+    public String toString() {
+        return getUsername(index);
+    }
+}

@@ -1,0 +1,94 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.replication.log.FormatVersions;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.transport.ChecksummedFiles;
+import com.wakefield.wex.transport.Disk;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshot files of a replica, named after their journal positions. A file has the format version, the journal
+ * index, the output position, the state machine's bytes, and a CRC-32C of all that. Every method blocks on the disk.
+ */
+final class SnapshotStore<S extends StateMachine> {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final String FILE_PREFIX = "snapshot-";
+    private static final String TEMPORARY_FILE_NAME = "new-snapshot.tmp";
+
+    /** The older snapshot is the fallback if the newer one is damaged. */
+    private static final int RETAINED_COUNT = 2;
+
+    private final Disk disk;
+    private final Supplier<S> stateMachineFactory;
+
+    SnapshotStore(Disk disk, Supplier<S> stateMachineFactory) {
+        this.disk = disk;
+        this.stateMachineFactory = stateMachineFactory;
+    }
+
+    static String getFileName(long position) {
+        return FILE_PREFIX + HexFormat.of().toHexDigits(position) + ".bin";
+    }
+
+    /** Returns the newest intact snapshot, or the empty state if there is none. */
+    Snapshot<S> loadNewest() {
+        for (String name : listNewestFirst()) {
+            Optional<Snapshot<S>> snapshot = load(name);
+            if (snapshot.isPresent()) {
+                return snapshot.get();
+            }
+        }
+        return new Snapshot<>(new JournalIndex(), 0, stateMachineFactory.get());
+    }
+
+    /** Returns the snapshot in the file {@code name}, unless it is damaged. */
+    Optional<Snapshot<S>> load(String name) {
+        Optional<Snapshot<S>> snapshot = ChecksummedFiles.read(disk, name, input -> {
+            FormatVersions.check(name, input.readInt(), FORMAT_VERSION);
+            Snapshot<S> restored =
+                    new Snapshot<>(JournalIndex.readFrom(input), input.readLong(), stateMachineFactory.get());
+            restored.stateMachine().readSnapshot(input);
+            return restored;
+        });
+        if (snapshot.isEmpty()) {
+            LOG.warn("ignoring {} in {}: its checksum is wrong", name, disk);
+        }
+        return snapshot;
+    }
+
+    void save(Snapshot<S> snapshot) {
+        ChecksummedFiles.write(disk, TEMPORARY_FILE_NAME, output -> {
+            output.writeInt(FORMAT_VERSION);
+            snapshot.journalIndex().writeTo(output);
+            output.writeLong(snapshot.outputPosition());
+            snapshot.stateMachine().writeSnapshot(output);
+        });
+        publish(TEMPORARY_FILE_NAME, snapshot.journalIndex().getEndPosition());
+        listNewestFirst().stream().skip(RETAINED_COUNT).forEach(disk::delete);
+    }
+
+    /** Makes the synced file {@code name} the snapshot at {@code position}. */
+    void publish(String name, long position) {
+        disk.rename(name, getFileName(position));
+        disk.syncDirectory();
+    }
+
+    void deleteAll() {
+        listNewestFirst().forEach(disk::delete);
+        disk.syncDirectory();
+    }
+
+    private List<String> listNewestFirst() {
+        return disk.listFiles().stream()
+                .filter(name -> name.startsWith(FILE_PREFIX))
+                .sorted(Comparator.reverseOrder())
+                .toList();
+    }
+}

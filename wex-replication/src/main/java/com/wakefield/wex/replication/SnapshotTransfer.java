@@ -1,0 +1,148 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.SnapshotChunkDecoder;
+import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
+import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
+import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies a snapshot file from the primary to a backup that is behind it, one requested chunk at a time. */
+final class SnapshotTransfer<S extends StateMachine> {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfer.class);
+    private static final String DOWNLOAD_FILE_NAME = "downloaded-snapshot.tmp";
+    private static final int CHUNK_LENGTH = RecordBuffer.BATCH_LENGTH;
+
+    private final Disk disk;
+    private final Worker worker;
+    private final Storage<S> storage;
+    private final Runnable beforeInstall;
+    private @Nullable Download download;
+
+    private static final class Download {
+        private final Connection connection;
+        private final long position;
+        private final Consumer<Boolean> onComplete;
+        private long fileOffset;
+
+        Download(Connection connection, long position, Consumer<Boolean> onComplete) {
+            this.connection = connection;
+            this.position = position;
+            this.onComplete = onComplete;
+        }
+    }
+
+    SnapshotTransfer(EventLoop loop, Disk disk, Storage<S> storage, Runnable beforeInstall) {
+        this.disk = disk;
+        this.worker = loop.createWorker("snapshot-transfer");
+        this.storage = storage;
+        this.beforeInstall = beforeInstall;
+    }
+
+    /** Downloads and installs the snapshot at {@code position}. {@code onComplete} gets false if it is damaged. */
+    void download(Peer primary, long position, Consumer<Boolean> onComplete) {
+        LOG.info("downloading the snapshot at position {} from {}", position, primary);
+        Download started = new Download(primary.getConnection(), position, onComplete);
+        download = started;
+        worker.execute(() -> disk.delete(DOWNLOAD_FILE_NAME), () -> requestChunk(started));
+    }
+
+    void cancelDownload() {
+        download = null;
+    }
+
+    void onRequest(Connection connection, SnapshotRequestDecoder request) {
+        long position = request.position();
+        long fileOffset = request.fileOffset();
+        if (fileOffset < 0) {
+            throw new ProtocolException("fileOffset " + fileOffset + " is negative");
+        }
+        worker.submit(
+                () -> readChunk(SnapshotStore.getFileName(position), fileOffset),
+                chunk -> connection
+                        .append(new SnapshotChunkEncoder(), chunk, 0, chunk.capacity())
+                        .position(position)
+                        .fileOffset(fileOffset));
+    }
+
+    void onChunk(Connection connection, Frame frame) {
+        SnapshotChunkDecoder chunk = frame.decode(new SnapshotChunkDecoder());
+        Download current = download;
+        if (current == null
+                || current.connection != connection
+                || current.position != chunk.position()
+                || current.fileOffset != chunk.fileOffset()) {
+            return;
+        }
+        byte[] bytes = new byte[frame.getPayloadLength(chunk)];
+        if (bytes.length == 0) {
+            worker.submit(this::loadDownloadedFile, snapshot -> finish(current, snapshot));
+            return;
+        }
+        frame.getBuffer().getBytes(frame.getPayloadOffset(chunk), bytes);
+        long fileOffset = current.fileOffset;
+        current.fileOffset += bytes.length;
+        worker.execute(() -> writeChunk(bytes, fileOffset), () -> requestChunk(current));
+    }
+
+    private void requestChunk(Download current) {
+        if (current == download) {
+            current.connection
+                    .append(new SnapshotRequestEncoder())
+                    .position(current.position)
+                    .fileOffset(current.fileOffset);
+        }
+    }
+
+    private DirectBuffer readChunk(String name, long fileOffset) {
+        byte[] bytes = new byte[CHUNK_LENGTH];
+        int length = 0;
+        if (disk.exists(name)) {
+            try (DiskFile file = disk.open(name)) {
+                length = file.read(ByteBuffer.wrap(bytes), fileOffset);
+            }
+        }
+        return new UnsafeBuffer(bytes, 0, length);
+    }
+
+    private void writeChunk(byte[] bytes, long fileOffset) {
+        try (DiskFile file = disk.open(DOWNLOAD_FILE_NAME)) {
+            file.write(ByteBuffer.wrap(bytes), fileOffset);
+        }
+    }
+
+    private Optional<Snapshot<S>> loadDownloadedFile() {
+        try (DiskFile file = disk.open(DOWNLOAD_FILE_NAME)) {
+            file.sync();
+        }
+        return storage.getSnapshotStore().load(DOWNLOAD_FILE_NAME);
+    }
+
+    private void finish(Download finished, Optional<Snapshot<S>> snapshot) {
+        if (finished != download) {
+            snapshot.ifPresent(loaded -> loaded.stateMachine().close());
+            return;
+        }
+        download = null;
+        if (snapshot.isPresent()) {
+            beforeInstall.run();
+            storage.install(DOWNLOAD_FILE_NAME, snapshot.get());
+            LOG.info("installed the snapshot at position {}", finished.position);
+        }
+        finished.onComplete.accept(snapshot.isPresent());
+    }
+}

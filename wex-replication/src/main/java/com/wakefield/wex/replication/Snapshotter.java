@@ -1,0 +1,138 @@
+package com.wakefield.wex.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.Journal;
+import com.wakefield.wex.replication.log.JournalReader;
+import com.wakefield.wex.replication.log.OutputAppender;
+import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes snapshots without touching the live state machine. A background thread loads the previous snapshot into a
+ * second instance, replays the journal from disk and saves the result, so the event loop never pauses.
+ */
+final class Snapshotter<S extends StateMachine> {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshotter.class);
+    private static final long RETRY_DELAY_NS = SECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final Worker worker;
+    private final SnapshotStore<S> store;
+    private final Journal journal;
+    private final OutputLog outputLog;
+    private final long intervalBytes;
+    private @Nullable Target target;
+    private long newestPosition;
+    private long nextStartNs;
+
+    /** The live state machine at the position of the next snapshot. */
+    private record Target(long position, long outputPosition, long stateHash) {}
+
+    Snapshotter(
+            EventLoop loop,
+            Worker worker,
+            SnapshotStore<S> store,
+            Journal journal,
+            OutputLog outputLog,
+            ReplicaOptions options) {
+        this.loop = loop;
+        this.worker = worker;
+        this.store = store;
+        this.journal = journal;
+        this.outputLog = outputLog;
+        // Different intervals keep the replicas of a set from doing this work at the same time.
+        this.intervalBytes = options.snapshotIntervalBytes() + options.snapshotIntervalBytes() / 4 * options.index();
+    }
+
+    long getNewestPosition() {
+        return newestPosition;
+    }
+
+    void onSnapshotStored(long position) {
+        newestPosition = Math.max(newestPosition, position);
+    }
+
+    /** Starts a snapshot if one is due. */
+    void poll(long nowNs, Applier<S> applier) {
+        if (target == null && nowNs >= nextStartNs && applier.getPosition() - newestPosition >= intervalBytes) {
+            target = new Target(
+                    applier.getPosition(),
+                    outputLog.getEndPosition(),
+                    applier.getStateMachine().getStateHash());
+        }
+        if (target != null && outputLog.getSubmittedPosition() >= target.outputPosition()) {
+            Target dueTarget = target;
+            target = null;
+            nextStartNs = Long.MAX_VALUE;
+            // Passing through the I/O thread waits for the submitted output writes.
+            outputLog.accessFiles(files -> dueTarget, this::start);
+        }
+    }
+
+    private void start(Target dueTarget) {
+        worker.submit(() -> takeSnapshot(dueTarget), position -> {
+            if (position >= dueTarget.position()) {
+                onSnapshotStored(position);
+                nextStartNs = 0;
+            } else {
+                journal.reportDamage(position);
+                nextStartNs = loop.getNowNs() + RETRY_DELAY_NS;
+            }
+        });
+    }
+
+    /** Returns the position that the replay reached, which is short of the target if an entry is damaged. */
+    private long takeSnapshot(Target dueTarget) {
+        Snapshot<S> previous = store.loadNewest();
+        long startPosition = previous.journalIndex().getEndPosition();
+        PositionCounter output = new PositionCounter(previous.outputPosition());
+        try (S stateMachine = previous.stateMachine();
+                SegmentFiles journalFiles = journal.openFiles();
+                SegmentFiles outputFiles = outputLog.openFiles()) {
+            if (startPosition >= dueTarget.position()) {
+                return startPosition;
+            }
+            JournalReader reader = new JournalReader(journalFiles, previous.journalIndex());
+            while (reader.getPosition() < dueTarget.position()) {
+                LogRecord entry = reader.readEntry();
+                if (entry == null) {
+                    return reader.getPosition();
+                }
+                stateMachine.apply(entry, output);
+            }
+            if (stateMachine.getStateHash() != dueTarget.stateHash() || output.position != dueTarget.outputPosition()) {
+                throw new ReplicaStoppedException("replaying the journal to position " + dueTarget.position()
+                        + " gave another state hash than the live state machine");
+            }
+            journalFiles.sync(startPosition, dueTarget.position());
+            outputFiles.sync(previous.outputPosition(), output.position);
+            store.save(new Snapshot<>(previous.journalIndex(), output.position, stateMachine));
+            LOG.info("saved a snapshot at position {}", dueTarget.position());
+            return dueTarget.position();
+        }
+    }
+
+    /** Assigns the positions of the output log without writing; the live state machine has written the records. */
+    private static final class PositionCounter implements OutputAppender {
+        private long position;
+
+        PositionCounter(long position) {
+            this.position = position;
+        }
+
+        @Override
+        public long append(DirectBuffer payload, int offset, int length) {
+            long recordPosition = position;
+            position += LogRecord.HEADER_LENGTH + length;
+            return recordPosition;
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.OutputAppender;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * The deterministic application of a replica set. A replica creates further instances on a background thread to take
+ * and load snapshots, so instances must share no mutable state.
+ */
+public interface StateMachine extends AutoCloseable {
+    /** Applies a saved entry. The effect, and what is appended to {@code output}, may depend only on the journal. */
+    void apply(LogRecord entry, OutputAppender output);
+
+    /** Returns a running hash of all results so far, which replicas compare to detect nondeterminism. */
+    long getStateHash();
+
+    void writeSnapshot(DataOutput output) throws IOException;
+
+    /** Restores a new instance from the output of {@link #writeSnapshot}. */
+    void readSnapshot(DataInput input) throws IOException;
+
+    @Override
+    void close();
+}

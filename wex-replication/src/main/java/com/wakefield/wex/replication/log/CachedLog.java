@@ -1,0 +1,126 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.Worker;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A log on disk whose newest records are also in a ring buffer. A record is contiguous in the ring: one that crosses
+ * the end continues into a margin after it.
+ */
+public abstract class CachedLog implements AutoCloseable {
+    private static final long NO_DAMAGE = -1;
+
+    private final Disk disk;
+    private final LogKind kind;
+    private final LogSizes sizes;
+    private final Worker ioWorker;
+    private final SegmentFiles workerFiles;
+    private final SegmentFiles loopFiles;
+    private final RecordBuffer cache;
+    private long cacheStartPosition;
+    private long endPosition;
+    private long damagedPosition = NO_DAMAGE;
+
+    CachedLog(Disk disk, LogKind kind, LogSizes sizes, Worker ioWorker) {
+        this.disk = disk;
+        this.kind = kind;
+        this.sizes = sizes;
+        this.ioWorker = ioWorker;
+        this.workerFiles = new SegmentFiles(disk, kind, sizes);
+        this.loopFiles = new SegmentFiles(disk, kind, sizes);
+        this.cache = new RecordBuffer(ByteBuffer.allocateDirect(sizes.cacheLength() + LogRecord.MAX_LENGTH));
+    }
+
+    public final LogKind getKind() {
+        return kind;
+    }
+
+    public final long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns a separate handle on the files. Any thread may call this. */
+    public final SegmentFiles openFiles() {
+        return new SegmentFiles(disk, kind, sizes);
+    }
+
+    /** Runs {@code task} on the I/O thread, after all earlier writes, and then {@code onComplete} on the event loop. */
+    public final <T> void accessFiles(Function<SegmentFiles, T> task, Consumer<T> onComplete) {
+        ioWorker.submit(() -> task.apply(workerFiles), onComplete);
+    }
+
+    /** Writes the first {@code length} bytes of {@code records} on the I/O thread. */
+    public final void storeInBackground(RecordBuffer records, int length, Runnable onComplete) {
+        ioWorker.execute(() -> records.store(workerFiles, 0, length), onComplete);
+    }
+
+    /** Returns whether the record at {@code position} can be read from memory. */
+    public final boolean isCached(long position) {
+        return position >= Math.max(cacheStartPosition, endPosition + LogRecord.MAX_LENGTH - sizes.cacheLength());
+    }
+
+    /** Returns a view of the cached record at {@code position}, valid until the next call on this log. */
+    public final LogRecord getCachedRecord(long position) {
+        return cache.getRecord(getCacheOffset(position));
+    }
+
+    /** Requests the repair of the record at {@code position}, which is missing or fails its checksum. */
+    public final void reportDamage(long position) {
+        damagedPosition = position;
+    }
+
+    /** Returns and clears the position last passed to {@link #reportDamage}, or returns a negative number. */
+    public final long takeDamagedPosition() {
+        long position = damagedPosition;
+        damagedPosition = NO_DAMAGE;
+        return position;
+    }
+
+    @Override
+    public final void close() {
+        workerFiles.close();
+        loopFiles.close();
+        cache.free();
+    }
+
+    final RecordBuffer getCache() {
+        return cache;
+    }
+
+    final SegmentFiles getLoopFiles() {
+        return loopFiles;
+    }
+
+    final int getCacheOffset(long position) {
+        return (int) position & (sizes.cacheLength() - 1);
+    }
+
+    /** Returns the length of the whole cached records from {@code position} that are contiguous and fit one batch. */
+    final int getCachedBatchLength(long position, long limitPosition, int maxLength) {
+        int offset = getCacheOffset(position);
+        int length = 0;
+        while (position + length < limitPosition && offset + length < sizes.cacheLength()) {
+            int recordLength = cache.getRecord(offset + length).getLength();
+            if (length + recordLength > maxLength) {
+                break;
+            }
+            length += recordLength;
+        }
+        return length;
+    }
+
+    final void advanceEndPosition(int length) {
+        endPosition += length;
+    }
+
+    /** Moves the end of the log and empties the cache. */
+    final void resetEndPosition(long position) {
+        cacheStartPosition = position;
+        endPosition = position;
+    }
+}

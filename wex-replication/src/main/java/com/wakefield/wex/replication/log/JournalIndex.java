@@ -1,0 +1,99 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.protocol.LogRecord;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** What is known of a journal without reading it: where each epoch starts, where it ends, and its last checksum. */
+public final class JournalIndex {
+    private final TreeMap<Long, Long> startPositionsByEpoch = new TreeMap<>();
+    private long lastEpoch;
+    private long lastEpochPosition;
+    private long endPosition;
+    private int lastChecksum;
+
+    public static JournalIndex readFrom(DataInput input) throws IOException {
+        JournalIndex index = new JournalIndex();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            index.addEpoch(input.readLong(), input.readLong());
+        }
+        index.endPosition = input.readLong();
+        index.lastChecksum = input.readInt();
+        return index;
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        output.writeInt(startPositionsByEpoch.size());
+        for (Map.Entry<Long, Long> entry : startPositionsByEpoch.entrySet()) {
+            output.writeLong(entry.getKey());
+            output.writeLong(entry.getValue());
+        }
+        output.writeLong(endPosition);
+        output.writeInt(lastChecksum);
+    }
+
+    public JournalEnd getEnd() {
+        return new JournalEnd(lastEpoch, endPosition);
+    }
+
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns whether {@code epoch} is the last one, and its first entry ends at or before {@code position}. */
+    public boolean isInLastEpoch(long epoch, long position) {
+        return epoch == lastEpoch && position > lastEpochPosition;
+    }
+
+    /** Returns the end of the longest prefix of this journal that has no entry above {@code epoch}. */
+    public JournalEnd getEndOfEpoch(long epoch) {
+        Map.Entry<Long, Long> next = startPositionsByEpoch.higherEntry(epoch);
+        return new JournalEnd(
+                Objects.requireNonNullElse(startPositionsByEpoch.floorKey(epoch), 0L),
+                next == null ? endPosition : next.getValue());
+    }
+
+    /** Returns whether a journal that ends at {@code other} is a prefix of this one. */
+    public boolean contains(JournalEnd other) {
+        JournalEnd end = getEndOfEpoch(other.lastEpoch());
+        return end.lastEpoch() == other.lastEpoch() && end.position() >= other.position();
+    }
+
+    /** Adds {@code entry} and returns true, if it continues this journal. */
+    public boolean add(LogRecord entry) {
+        if (entry.getPosition() != endPosition || entry.getPreviousChecksum() != lastChecksum) {
+            return false;
+        }
+        if (entry.getEpoch() != lastEpoch) {
+            addEpoch(entry.getEpoch(), endPosition);
+        }
+        endPosition = entry.getEndPosition();
+        lastChecksum = entry.getChecksum();
+        return true;
+    }
+
+    int getLastChecksum() {
+        return lastChecksum;
+    }
+
+    /** Removes {@code entry} and all entries after it. */
+    void removeFrom(LogRecord entry) {
+        endPosition = entry.getPosition();
+        lastChecksum = entry.getPreviousChecksum();
+        startPositionsByEpoch.values().removeIf(position -> position >= endPosition);
+        lastEpoch = startPositionsByEpoch.isEmpty() ? 0 : startPositionsByEpoch.lastKey();
+        lastEpochPosition = startPositionsByEpoch.isEmpty()
+                ? 0
+                : startPositionsByEpoch.lastEntry().getValue();
+    }
+
+    private void addEpoch(long epoch, long position) {
+        startPositionsByEpoch.put(epoch, position);
+        lastEpoch = epoch;
+        lastEpochPosition = position;
+    }
+}

@@ -1,0 +1,82 @@
+package com.wakefield.wex.replication.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.transport.EventLoop;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a log forward without blocking the event loop: from memory when it keeps up, and through the I/O thread when it
+ * lags. It waits at a damaged record until that is repaired.
+ */
+public final class LogCursor {
+    private static final long DAMAGE_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
+
+    /** Consumes whole, consecutive records. */
+    @FunctionalInterface
+    public interface BatchHandler {
+        void onRecords(DirectBuffer buffer, int offset, int length);
+    }
+
+    private final EventLoop loop;
+    private final CachedLog log;
+    private final BatchHandler handler;
+    private @Nullable RecordBuffer loaded;
+    private int loadedLength;
+    private long nextLoadNs;
+    private long position;
+
+    public LogCursor(EventLoop loop, CachedLog log, long position, BatchHandler handler) {
+        this.loop = loop;
+        this.log = log;
+        this.position = position;
+        this.handler = handler;
+    }
+
+    public long getPosition() {
+        return position;
+    }
+
+    /**
+     * Passes the next batch to the handler if one is available, and returns its length.
+     *
+     * @param limitPosition the end of a record; it must not decrease between calls
+     */
+    public int poll(long limitPosition) {
+        if (position >= limitPosition || loop.getNowNs() < nextLoadNs) {
+            return 0;
+        }
+        int length = loadedLength;
+        if (length > 0) {
+            loadedLength = 0;
+            handler.onRecords(requireNonNull(loaded).getBuffer(), 0, length);
+        } else if (log.isCached(position)) {
+            length = log.getCachedBatchLength(position, limitPosition, RecordBuffer.BATCH_LENGTH);
+            handler.onRecords(log.getCache().getBuffer(), log.getCacheOffset(position), length);
+        } else {
+            startLoad(position, limitPosition);
+        }
+        position += length;
+        return length;
+    }
+
+    private void startLoad(long startPosition, long limitPosition) {
+        if (loaded == null) {
+            loaded = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+        }
+        RecordBuffer destination = loaded;
+        nextLoadNs = Long.MAX_VALUE;
+        log.accessFiles(files -> destination.load(files, startPosition, limitPosition), this::onLoaded);
+    }
+
+    private void onLoaded(int length) {
+        loadedLength = length;
+        nextLoadNs = 0;
+        if (length == 0) {
+            log.reportDamage(position);
+            nextLoadNs = loop.getNowNs() + DAMAGE_RETRY_DELAY_NS;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package com.wakefield.wex.replication.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.Worker;
+import org.agrona.DirectBuffer;
+
+/**
+ * The records that the state machine derives from the journal. They are identical on every replica and can be derived
+ * again from the last snapshot, so they are written in the background and synced only for a snapshot.
+ */
+public final class OutputLog extends CachedLog implements OutputAppender {
+    private static final int MAX_WRITE_LENGTH = 1 << 20;
+    private static final long MAX_WRITE_DELAY_NS = MILLISECONDS.toNanos(100);
+
+    private final RecordBuffer writeBuffer;
+    private final int writeLength;
+    private final int maxBacklog;
+    private long submittedPosition;
+    private long lastWriteNs;
+    private boolean writing;
+
+    public OutputLog(Disk disk, LogSizes sizes, Worker ioWorker) {
+        super(disk, LogKind.OUTPUT, sizes, ioWorker);
+        writeLength = Math.min(MAX_WRITE_LENGTH, sizes.cacheLength() / 2);
+        writeBuffer = new RecordBuffer(writeLength);
+        maxBacklog = sizes.cacheLength() - LogRecord.MAX_LENGTH;
+    }
+
+    @Override
+    public long append(DirectBuffer payload, int offset, int length) {
+        long position = getEndPosition();
+        // One input can derive more than the cache holds. Blocking on the disk is then the only bounded choice.
+        while (position + LogRecord.HEADER_LENGTH + length - submittedPosition > maxBacklog) {
+            int batchLength = getCachedBatchLength(submittedPosition, position, writeLength);
+            getCache().store(getLoopFiles(), getCacheOffset(submittedPosition), batchLength);
+            submittedPosition += batchLength;
+        }
+        int cacheOffset = getCacheOffset(position);
+        getCache().getBuffer().putBytes(cacheOffset + LogRecord.HEADER_LENGTH, payload, offset, length);
+        advanceEndPosition(
+                getCache().seal(cacheOffset, length, position, 0, 0, 0).getLength());
+        return position;
+    }
+
+    /** Returns the position up to which {@link #accessFiles} finds the records on disk. Later ones are cached. */
+    public long getSubmittedPosition() {
+        return submittedPosition;
+    }
+
+    /** Starts a background write if one is due. */
+    public void poll(long nowNs) {
+        long backlog = getEndPosition() - submittedPosition;
+        if (!writing && backlog > 0 && (backlog >= writeLength / 8 || nowNs - lastWriteNs > MAX_WRITE_DELAY_NS)) {
+            int length = getCachedBatchLength(submittedPosition, getEndPosition(), writeLength);
+            writeBuffer.getBuffer().putBytes(0, getCache().getBuffer(), getCacheOffset(submittedPosition), length);
+            submittedPosition += length;
+            lastWriteNs = nowNs;
+            writing = true;
+            storeInBackground(writeBuffer, length, () -> writing = false);
+        }
+    }
+
+    /** Continues from a snapshot. Records before {@code position} may be missing until they are repaired. */
+    public void skipTo(long position) {
+        resetEndPosition(position);
+        submittedPosition = position;
+    }
+}

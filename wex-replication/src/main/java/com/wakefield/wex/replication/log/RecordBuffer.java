@@ -1,0 +1,103 @@
+package com.wakefield.wex.replication.log;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.wakefield.wex.protocol.LogRecord;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.agrona.BufferUtil;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Memory that holds {@link LogRecord}s, with the operations that involve their checksums or files. */
+public final class RecordBuffer {
+    /** The most bytes of records in one disk read or one message. */
+    public static final int BATCH_LENGTH = 128 * 1024;
+
+    private final ByteBuffer byteBuffer;
+    private final UnsafeBuffer buffer;
+    private final LogRecord record = new LogRecord();
+    private final CRC32C crc = new CRC32C();
+
+    RecordBuffer(ByteBuffer byteBuffer) {
+        this.byteBuffer = byteBuffer;
+        this.buffer = new UnsafeBuffer(byteBuffer);
+    }
+
+    public RecordBuffer(int capacity) {
+        this(ByteBuffer.allocate(capacity));
+    }
+
+    public MutableDirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Returns a view of the record at {@code offset}, valid until the next call on this object. */
+    public LogRecord getRecord(int offset) {
+        return record.wrap(buffer, offset);
+    }
+
+    /**
+     * Reads from {@code position} to offset 0, and returns the length of the valid records up to {@code limitPosition}.
+     */
+    public int load(SegmentFiles files, long position, long limitPosition) {
+        int maxLength = (int) Math.max(0, Math.min(buffer.capacity(), limitPosition - position));
+        files.read(byteBuffer.limit(maxLength).position(0), position);
+        return getValidLength(0, byteBuffer.position(), position);
+    }
+
+    /** Writes {@code length} bytes at {@code offset} to the position that their first record names. */
+    public void store(SegmentFiles files, int offset, int length) {
+        files.write(
+                byteBuffer.limit(offset + length).position(offset),
+                getRecord(offset).getPosition());
+    }
+
+    /** Returns the length of the longest prefix that consists of intact, consecutive records from {@code position}. */
+    public int getValidLength(int offset, int length, long position) {
+        int validLength = 0;
+        while (isValid(offset + validLength, length - validLength, position + validLength)) {
+            validLength += record.getLength();
+        }
+        return validLength;
+    }
+
+    /** Writes the header for the payload that already follows {@code offset}. */
+    LogRecord seal(int offset, int payloadLength, long position, long epoch, long timestampNs, int previousChecksum) {
+        int length = LogRecord.HEADER_LENGTH + payloadLength;
+        buffer.putInt(offset + LogRecord.LENGTH_OFFSET, length, LITTLE_ENDIAN);
+        buffer.putByte(offset + LogRecord.VERSION_OFFSET, (byte) LogRecord.FORMAT_VERSION);
+        buffer.putLong(offset + LogRecord.POSITION_OFFSET, position, LITTLE_ENDIAN);
+        buffer.putLong(offset + LogRecord.EPOCH_OFFSET, epoch, LITTLE_ENDIAN);
+        buffer.putLong(offset + LogRecord.TIMESTAMP_OFFSET, timestampNs, LITTLE_ENDIAN);
+        buffer.putInt(offset + LogRecord.PREVIOUS_CHECKSUM_OFFSET, previousChecksum, LITTLE_ENDIAN);
+        buffer.putInt(offset + LogRecord.CHECKSUM_OFFSET, computeChecksum(offset, length), LITTLE_ENDIAN);
+        return getRecord(offset);
+    }
+
+    void free() {
+        buffer.wrap(new byte[0]);
+        BufferUtil.free(byteBuffer);
+    }
+
+    private boolean isValid(int offset, int availableLength, long position) {
+        if (availableLength < LogRecord.HEADER_LENGTH) {
+            return false;
+        }
+        int length = getRecord(offset).getLength();
+        if (length < LogRecord.HEADER_LENGTH
+                || length > Math.min(availableLength, LogRecord.MAX_LENGTH)
+                || record.getPosition() != position
+                || record.getChecksum() != computeChecksum(offset, length)) {
+            return false;
+        }
+        FormatVersions.check("a log record", record.getFormatVersion(), LogRecord.FORMAT_VERSION);
+        return true;
+    }
+
+    private int computeChecksum(int offset, int length) {
+        crc.reset();
+        crc.update(byteBuffer.limit(offset + length).position(offset + LogRecord.LENGTH_OFFSET));
+        return (int) crc.getValue();
+    }
+}

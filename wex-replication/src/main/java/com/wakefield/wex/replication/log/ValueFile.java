@@ -1,0 +1,61 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * A few numbers in a file that fits one disk sector, so that overwriting it is atomic: a CRC-32C, the format version,
+ * and the values, all big-endian. A missing or damaged file reads as zeros, like an empty disk.
+ */
+public final class ValueFile implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_LENGTH = 2 * Integer.BYTES;
+
+    private final DiskFile file;
+
+    public ValueFile(Disk disk, String name) {
+        file = disk.open(name);
+        disk.syncDirectory();
+    }
+
+    public static long[] read(Disk disk, String name, int valueCount) {
+        long[] values = new long[valueCount];
+        if (disk.exists(name)) {
+            ByteBuffer bytes = ByteBuffer.allocate(HEADER_LENGTH + valueCount * Long.BYTES);
+            try (DiskFile file = disk.open(name)) {
+                file.read(bytes, 0);
+            }
+            if (bytes.getInt(0) == computeChecksum(bytes)) {
+                FormatVersions.check(name, bytes.getInt(Integer.BYTES), FORMAT_VERSION);
+                bytes.position(HEADER_LENGTH).asLongBuffer().get(values);
+            }
+        }
+        return values;
+    }
+
+    public void write(long... values) {
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_LENGTH + values.length * Long.BYTES);
+        bytes.putInt(Integer.BYTES, FORMAT_VERSION)
+                .position(HEADER_LENGTH)
+                .asLongBuffer()
+                .put(values);
+        file.write(bytes.putInt(0, computeChecksum(bytes)).clear(), 0);
+    }
+
+    public void sync() {
+        file.sync();
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.duplicate().position(Integer.BYTES));
+        return (int) crc.getValue();
+    }
+}
