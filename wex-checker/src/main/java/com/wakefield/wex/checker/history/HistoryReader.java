@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
+import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A cursor over the records of one history. A damaged or truncated history raises {@link UncheckedIOException}. */
@@ -55,6 +56,15 @@ public final class HistoryReader implements AutoCloseable {
 
     public boolean isRequest() {
         return type == HistoryFormat.REQUEST;
+    }
+
+    /** Returns false if the current record is a request or report in a symbol that {@code filter} does not accept. */
+    public boolean matchesSymbol(LongPredicate filter) {
+        return switch (type) {
+            case HistoryFormat.REQUEST -> filter.test(request.symbol());
+            case HistoryFormat.REPORT -> filter.test(report.symbol());
+            default -> true;
+        };
     }
 
     /** Passes the current record to {@code listener}. */

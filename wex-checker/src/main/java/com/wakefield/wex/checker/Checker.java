@@ -1,0 +1,58 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.Digest;
+import com.wakefield.wex.checker.digest.HistoryDigest;
+import com.wakefield.wex.checker.history.Futures;
+import com.wakefield.wex.checker.history.History;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Checks recorded histories against every {@link Promise}; see docs/checking.md.
+ *
+ * <p>Each history and each journal is reduced to a digest, and the digests are compared. The stages can run on
+ * different hosts. Each history and journal is one task of the executor; {@code Runnable::run} makes the check
+ * single-threaded.
+ */
+public final class Checker {
+    private Checker() {}
+
+    /** Checks data that is all local. Without journals, the result says what could not be checked. */
+    public static CheckResult check(
+            List<? extends History> histories, List<ReplicaJournal> journals, Executor executor) {
+        return check(Digest.EMPTY, histories, journals, executor);
+    }
+
+    /** Checks local data together with the digests in {@code remote}. */
+    public static CheckResult check(
+            Digest remote, List<? extends History> histories, List<ReplicaJournal> journals, Executor executor) {
+        Digest digest = remote.merge(computeDigest(remote, histories, journals, executor));
+        Findings findings = new Findings();
+        digest.histories().forEach(history -> findings.addViolations(history.violations()));
+        DigestComparison comparison = new DigestComparison(digest, findings);
+        comparison.compareReceivers();
+        if (!digest.journals().isEmpty()) {
+            comparison.compareJournals(new ReportDiffer(histories, journals));
+        } else {
+            findings.addOmission(
+                    "durability, replica agreement and the order of journaled requests, which need the journals");
+            findings.addOmission(
+                    "matching in histories that were given only as digests",
+                    remote.histories().size());
+            EventReplay.checkEvents(histories, digest.histories(), executor, findings);
+        }
+        return new CheckResult(digest, findings.getViolations(), findings.getOmissions());
+    }
+
+    /** Digests local data only. The journals' replays also check the feeds of the histories in {@code remote}. */
+    public static Digest computeDigest(
+            Digest remote, List<? extends History> histories, List<ReplicaJournal> journals, Executor executor) {
+        List<HistoryDigest> historyDigests = Futures.mapInParallel(histories, HistoryDigester::computeDigest, executor);
+        List<HistoryDigest> allHistories =
+                remote.merge(new Digest(historyDigests, List.of())).histories();
+        return new Digest(
+                historyDigests,
+                Futures.mapInParallel(
+                        journals, journal -> new JournalDigester(journal, allHistories).computeDigest(), executor));
+    }
+}

@@ -1,0 +1,208 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.FeedDigest;
+import com.wakefield.wex.checker.digest.FeedDigest.BookGroup;
+import com.wakefield.wex.checker.digest.FeedDigest.CatchUp;
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.history.HistoryListener;
+import com.wakefield.wex.protocol.Symbols;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Checks the order of the feed books in one history, and collects the distinct books and the catch-up results. */
+final class FeedDigester implements HistoryListener {
+    private static final long CATCH_UP_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Larger groups make a smaller digest, and smaller ones locate a wrong book more exactly. */
+    private static final int TARGET_GROUP_COUNT = 20_000;
+
+    private final Findings findings;
+    private final Int2ObjectHashMap<Subscriber> subscribers = new Int2ObjectHashMap<>();
+    private final Long2ObjectHashMap<SymbolFeed> feeds = new Long2ObjectHashMap<>();
+    private final Queue<Deadline> deadlines = new PriorityQueue<>(Comparator.comparingLong(Deadline::deadlineNs));
+    private long bookCount;
+
+    FeedDigester(Findings findings) {
+        this.findings = findings;
+    }
+
+    long getBookCount() {
+        return bookCount;
+    }
+
+    List<FeedDigest> buildDigests() {
+        int groupSize = (int) (1 + bookCount / TARGET_GROUP_COUNT);
+        return feeds.values().stream().map(feed -> feed.buildDigest(groupSize)).toList();
+    }
+
+    @Override
+    public void onSubscription(int subscriber, long symbol, long timeNs) {
+        getSubscription(subscriber, symbol, timeNs);
+    }
+
+    @Override
+    public void onBook(int subscriber, long symbol, long symbolSequence, int depth, long digest, long timeNs) {
+        expireDeadlines(timeNs);
+        bookCount++;
+        Subscription subscription = getSubscription(subscriber, symbol, timeNs);
+        if (symbolSequence < subscription.symbolSequence) {
+            findings.addViolation(
+                    Promise.FEED_ORDER,
+                    describeBook(subscriber, symbol, symbolSequence) + " after " + subscription.symbolSequence);
+        }
+        subscription.symbolSequence = symbolSequence;
+
+        Long2LongHashMap digests =
+                subscription.feed.digestsByDepth.computeIfAbsent(depth, unused -> new Long2LongHashMap(Long.MIN_VALUE));
+        long earlierDigest = digests.put(symbolSequence, digest);
+        if (earlierDigest != digests.missingValue() && earlierDigest != digest) {
+            findings.addViolation(
+                    Promise.FEED_BOOKS,
+                    describeBook(subscriber, symbol, symbolSequence)
+                            + ", which differs from an earlier book with that sequence");
+        }
+    }
+
+    @Override
+    public void onCatchUpAllowance(int subscriber, long allowanceNs) {
+        getSubscriber(subscriber).allowanceNs = allowanceNs;
+    }
+
+    @Override
+    public void onReadingStopped(int subscriber, long timeNs) {
+        expireDeadlines(timeNs);
+        Subscriber stopped = getSubscriber(subscriber);
+        stopped.reading = false;
+        stopped.stopCount++;
+    }
+
+    @Override
+    public void onReadingResumed(int subscriber, long timeNs) {
+        Subscriber resumed = getSubscriber(subscriber);
+        resumed.reading = true;
+        resumed.resumeTimeNs = timeNs;
+        addDeadline(resumed, timeNs);
+    }
+
+    @Override
+    public void onLoadEased(long timeNs) {
+        for (Subscriber subscriber : subscribers.values()) {
+            if (subscriber.reading && subscriber.resumeTimeNs < timeNs) {
+                addDeadline(subscriber, timeNs);
+            }
+        }
+    }
+
+    private void addDeadline(Subscriber subscriber, long startNs) {
+        deadlines.add(new Deadline(
+                subscriber, subscriber.stopCount, startNs, startNs + CATCH_UP_LIMIT_NS + subscriber.allowanceNs));
+    }
+
+    private void expireDeadlines(long timeNs) {
+        while (!deadlines.isEmpty() && deadlines.element().deadlineNs() < timeNs) {
+            Deadline deadline = deadlines.remove();
+            if (deadline.stopCount() == deadline.subscriber().stopCount) {
+                deadline.subscriber().recordCatchUps(deadline.startNs());
+            }
+        }
+    }
+
+    private Subscriber getSubscriber(int subscriber) {
+        return subscribers.computeIfAbsent(subscriber, Subscriber::new);
+    }
+
+    private Subscription getSubscription(int subscriber, long symbol, long timeNs) {
+        return getSubscriber(subscriber)
+                .subscriptions
+                .computeIfAbsent(
+                        symbol, unused -> new Subscription(feeds.computeIfAbsent(symbol, SymbolFeed::new), timeNs));
+    }
+
+    private static String describeBook(int subscriber, long symbol, long symbolSequence) {
+        return "subscriber " + subscriber + " received " + Symbols.decode(symbol) + " at symbolSequence "
+                + symbolSequence;
+    }
+
+    /** A catch-up deadline. It lapses if the subscriber stops reading, which changes its {@code stopCount}. */
+    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs) {}
+
+    private static final class Subscriber {
+        final int id;
+        final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
+        boolean reading = true;
+        int stopCount;
+        long resumeTimeNs = Long.MIN_VALUE;
+        long allowanceNs;
+
+        Subscriber(int id) {
+            this.id = id;
+        }
+
+        void recordCatchUps(long startNs) {
+            for (Subscription subscription : subscriptions.values()) {
+                if (subscription.startNs <= startNs) {
+                    subscription.feed.addCatchUp(new CatchUp(id, subscription.symbolSequence, startNs));
+                }
+            }
+        }
+    }
+
+    private static final class Subscription {
+        final SymbolFeed feed;
+        final long startNs;
+        long symbolSequence;
+
+        Subscription(SymbolFeed feed, long startNs) {
+            this.feed = feed;
+            this.startNs = startNs;
+        }
+    }
+
+    private static final class SymbolFeed {
+        final long symbol;
+        final Int2ObjectHashMap<Long2LongHashMap> digestsByDepth = new Int2ObjectHashMap<>();
+        final Map<Long, CatchUp> catchUpsBySequence = new TreeMap<>();
+
+        SymbolFeed(long symbol) {
+            this.symbol = symbol;
+        }
+
+        /** Of the catch-ups that ended with the same book, keeps the one that began last, which is the strictest. */
+        void addCatchUp(CatchUp catchUp) {
+            catchUpsBySequence.merge(
+                    catchUp.symbolSequence(),
+                    catchUp,
+                    BinaryOperator.maxBy(Comparator.comparingLong(CatchUp::startNs)));
+        }
+
+        FeedDigest buildDigest(int groupSize) {
+            List<BookGroup> groups = new ArrayList<>();
+            digestsByDepth.forEachInt((depth, digests) -> {
+                long[] sequences = digests.keySet().stream()
+                        .mapToLong(Long::longValue)
+                        .sorted()
+                        .toArray();
+                for (int start = 0; start < sequences.length; start += groupSize) {
+                    long[] group = Arrays.copyOfRange(sequences, start, Math.min(sequences.length, start + groupSize));
+                    long digestSum = Arrays.stream(group).map(digests::get).sum();
+                    for (int index = group.length - 1; index > 0; index--) {
+                        group[index] -= group[index - 1];
+                    }
+                    groups.add(new BookGroup(depth, group, digestSum));
+                }
+            });
+            return new FeedDigest(symbol, groups, List.copyOf(catchUpsBySequence.values()));
+        }
+    }
+}

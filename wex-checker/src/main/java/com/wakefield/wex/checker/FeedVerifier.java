@@ -1,0 +1,119 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.FeedDigest;
+import com.wakefield.wex.checker.digest.FeedDigest.BookGroup;
+import com.wakefield.wex.checker.digest.FeedDigest.CatchUp;
+import com.wakefield.wex.checker.digest.HistoryDigest;
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.protocol.Symbols;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Compares what subscribers saw of one symbol with the reference book, as a replay advances that book. */
+final class FeedVerifier {
+    private final ReferenceBook book;
+    private final Findings findings;
+    private final Queue<GroupCursor> cursors =
+            new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.symbolSequence));
+    private final Queue<CatchUp> catchUps = new PriorityQueue<>(Comparator.comparingLong(CatchUp::symbolSequence));
+
+    /** The lowest symbol sequence at which there is anything to check. */
+    private long nextSequence;
+
+    /** Starts at an empty {@code book}. */
+    FeedVerifier(ReferenceBook book, List<FeedDigest> feeds, Findings findings) {
+        this.book = book;
+        this.findings = findings;
+        for (FeedDigest feed : feeds) {
+            feed.bookGroups().forEach(group -> cursors.add(new GroupCursor(group)));
+            catchUps.addAll(feed.catchUps());
+        }
+        checkBooks();
+    }
+
+    static Map<Long, List<FeedDigest>> groupBySymbol(List<HistoryDigest> histories) {
+        return histories.stream()
+                .flatMap(history -> history.feeds().stream())
+                .collect(Collectors.groupingBy(FeedDigest::symbol));
+    }
+
+    /** Checks the book as a whole input with the given timestamp left it. */
+    void onInputEnd(long timestampNs) {
+        if (book.getSymbolSequence() >= nextSequence) {
+            checkBooks();
+            checkCatchUps(timestampNs);
+            nextSequence = Math.min(
+                    cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().symbolSequence,
+                    catchUps.isEmpty() ? Long.MAX_VALUE : catchUps.element().symbolSequence());
+        }
+    }
+
+    boolean hasUncheckedBooks() {
+        return !cursors.isEmpty();
+    }
+
+    /** Reports the books that are newer than the symbol's last event. */
+    void onJournalEnd() {
+        for (GroupCursor cursor : cursors) {
+            addBookViolation(cursor.symbolSequence + " is past the last event, " + book.getSymbolSequence());
+        }
+    }
+
+    private void checkBooks() {
+        while (!cursors.isEmpty() && cursors.element().symbolSequence <= book.getSymbolSequence()) {
+            GroupCursor cursor = cursors.remove();
+            long[] deltas = cursor.group.sequenceDeltas();
+            cursor.digestSum += book.computeDigest(cursor.group.depth());
+            if (cursor.symbolSequence < book.getSymbolSequence()) {
+                addBookViolation(cursor.symbolSequence + " is from the middle of an input that ends at "
+                        + book.getSymbolSequence());
+            } else if (++cursor.bookIndex < deltas.length) {
+                cursor.symbolSequence += deltas[cursor.bookIndex];
+                cursors.add(cursor);
+            } else if (cursor.digestSum != cursor.group.digestSum()) {
+                addBookViolation((deltas.length == 1 ? "" : deltas[0] + " to ") + cursor.symbolSequence + " with depth "
+                        + cursor.group.depth() + " differs from the true book");
+            }
+        }
+    }
+
+    private void checkCatchUps(long timestampNs) {
+        while (!catchUps.isEmpty() && catchUps.element().symbolSequence() < book.getSymbolSequence()) {
+            CatchUp catchUp = catchUps.remove();
+            if (timestampNs < catchUp.startNs()) {
+                findings.addViolation(
+                        Promise.FEED_CATCH_UP,
+                        "subscriber " + catchUp.subscriber() + " still had " + Symbols.decode(book.getSymbol())
+                                + " at symbolSequence " + catchUp.symbolSequence()
+                                + " at its deadline; the next event was "
+                                + TimeUnit.NANOSECONDS.toMillis(catchUp.startNs() - timestampNs)
+                                + " ms old when load eased or reading resumed");
+            }
+        }
+    }
+
+    private void addBookViolation(String sequenceAndProblem) {
+        findings.addViolation(
+                Promise.FEED_BOOKS,
+                "a book of " + Symbols.decode(book.getSymbol()) + " at symbolSequence " + sequenceAndProblem);
+    }
+
+    /** The next book of a group, and the sum of the true digests of the books before it. */
+    private static final class GroupCursor {
+        final BookGroup group;
+        int bookIndex;
+        long symbolSequence;
+        long digestSum;
+
+        GroupCursor(BookGroup group) {
+            this.group = group;
+            this.symbolSequence = group.sequenceDeltas()[0];
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.Violations;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Collects violations in bounded memory, and notes on what could not be checked. Not thread-safe. */
+final class Findings {
+    private final Map<Promise, Violations> violations = new EnumMap<>(Promise.class);
+    private final List<String> omissions = new ArrayList<>();
+
+    void addViolation(Promise promise, String example) {
+        addViolations(List.of(new Violations(promise, 1, List.of(example))));
+    }
+
+    void addViolations(List<Violations> additions) {
+        additions.forEach(addition -> violations.merge(addition.promise(), addition, Violations::merge));
+    }
+
+    void addOmission(String omission) {
+        omissions.add(omission);
+    }
+
+    /** Notes that {@code count} items of the given kind were not checked, unless there are none. */
+    void addOmission(String kind, long count) {
+        if (count > 0) {
+            addOmission(String.format(Locale.ROOT, "%s: %,d", kind, count));
+        }
+    }
+
+    List<Violations> getViolations() {
+        return List.copyOf(violations.values());
+    }
+
+    List<String> getOmissions() {
+        return List.copyOf(omissions);
+    }
+}

@@ -1,0 +1,83 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.StreamDigest;
+import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the order of the reports that one receiver got from one stream, and digests them. */
+final class ReceivedStream {
+    private final StreamId id;
+    private final int receivingSession;
+    private final long loginSequence;
+    private final long loginOrderId;
+    private final Findings findings;
+
+    /** One hasher for each gapless range, so that a gap is not also reported as a difference from the journal. */
+    private final Deque<StreamHasher> ranges = new ArrayDeque<>(1);
+
+    private long lastEffectiveOrderId;
+
+    /**
+     * {@code loginSequence} and {@code loginOrderId} are the stream's newest report and its mark at the first login.
+     */
+    ReceivedStream(StreamId id, int receivingSession, long loginSequence, long loginOrderId, Findings findings) {
+        this.id = id;
+        this.receivingSession = receivingSession;
+        this.loginSequence = loginSequence;
+        this.loginOrderId = loginOrderId;
+        this.findings = findings;
+    }
+
+    /** Returns whether {@code answer} may belong to a request that an earlier client of the session sent. */
+    boolean predatesLogin(ReportDecoder answer) {
+        return answer.reportSequence() <= loginSequence
+                || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= loginOrderId);
+    }
+
+    /** Checks the position of {@code report}. Returns the hasher to add it to, or null if it is a repeat. */
+    @Nullable
+    StreamHasher checkReport(ReportDecoder report) {
+        long sequence = report.reportSequence();
+        StreamHasher hasher = ranges.peekLast();
+        long expectedSequence = hasher == null ? Math.min(sequence, loginSequence + 1) : hasher.getReportSequence() + 1;
+        if (sequence != expectedSequence) {
+            findings.addViolation(
+                    Promise.REPORT_SEQUENCE,
+                    "session " + receivingSession + " received report " + sequence + " of " + id + ", expected "
+                            + expectedSequence);
+        }
+        if (sequence < expectedSequence) {
+            return null;
+        }
+        if (hasher == null || sequence > expectedSequence) {
+            hasher = new StreamHasher(id, receivingSession, sequence - 1, List.of(loginSequence));
+            ranges.add(hasher);
+        }
+        if (RequestTracker.isEffectOfOrderId(report.reportType())) {
+            checkOrderId(report);
+        }
+        return hasher;
+    }
+
+    List<StreamDigest> buildDigests() {
+        return ranges.stream().map(StreamHasher::buildDigest).toList();
+    }
+
+    /** Order IDs take effect in increasing order, which rules out a second effect without a set of all IDs. */
+    private void checkOrderId(ReportDecoder report) {
+        long usedOrderId = predatesLogin(report) ? lastEffectiveOrderId : Math.max(lastEffectiveOrderId, loginOrderId);
+        if (report.orderId() <= usedOrderId) {
+            findings.addViolation(
+                    Promise.SINGLE_EFFECT,
+                    "order ID " + report.orderId() + " took effect in report " + report.reportSequence() + " of " + id
+                            + ", after ID " + usedOrderId + " was used");
+        }
+        lastEffectiveOrderId = Math.max(lastEffectiveOrderId, report.orderId());
+    }
+}

@@ -1,0 +1,61 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.history.Hashes;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+
+/** A recorded request, and what its answers have shown so far. */
+final class SentRequest {
+    final int session;
+    final long requestId;
+    final long symbol;
+    final long hash;
+
+    /** The new order ID, or the target of a cancel. */
+    final long orderId;
+
+    boolean answered;
+
+    /** Whether it has an answer other than {@code UNAVAILABLE}, which leaves the outcome open. */
+    boolean settled;
+
+    /** The first request with this order ID. It holds the next two fields for all the application's retries. */
+    SentRequest firstCopy = this;
+
+    long effectiveRequestId = Long.MAX_VALUE;
+    long refusedRequestId = Long.MIN_VALUE;
+
+    private final Action action;
+    private final int quantity;
+    private final int price;
+
+    SentRequest(int session, RequestDecoder request) {
+        this.session = session;
+        this.requestId = request.requestId();
+        this.action = request.action();
+        this.orderId = action == Action.CANCEL ? request.firstOrderId() : request.orderId();
+        this.symbol = request.symbol();
+        this.quantity = request.quantity();
+        this.price = request.price();
+        this.hash = Hashes.hashRequest(request);
+    }
+
+    boolean isCancel() {
+        return action == Action.CANCEL || action == Action.MASS_CANCEL;
+    }
+
+    /** Returns whether {@code answer} repeats this request's main fields. */
+    boolean matchesAnswer(ReportDecoder answer) {
+        return answer.symbol() == symbol
+                && (action == Action.CANCEL ? answer.firstOrderId() : answer.orderId()) == orderId
+                && (isCancel() || (answer.quantity() == quantity && answer.price() == price));
+    }
+
+    @Override
+    public String toString() {
+        return "request " + requestId + " of session " + session + " (" + action + " " + Symbols.decode(symbol)
+                + ", order ID " + orderId + ")";
+    }
+}

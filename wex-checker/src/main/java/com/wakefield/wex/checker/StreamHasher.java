@@ -1,0 +1,87 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.StreamDigest;
+import com.wakefield.wex.checker.digest.StreamDigest.Checkpoint;
+import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.checker.history.Hashes;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/** Builds a {@link StreamDigest}, in the same way from a history as from a journal. */
+final class StreamHasher {
+    private static final int CHECKPOINT_INTERVAL = 4096;
+
+    private final StreamId id;
+    private final int receivingSession;
+    private final Queue<Long> requestedCheckpoints;
+    private final List<Checkpoint> checkpoints = new ArrayList<>();
+    private long nextCheckpointSequence;
+    private long reportSequence;
+    private long reportHash;
+    private long requestHash;
+    private long unknownRequestCount;
+    private long reorderedRequestCount;
+
+    /**
+     * Starts after {@code startSequence}, with checkpoints at regular intervals and at {@code requestedCheckpoints}.
+     */
+    StreamHasher(StreamId id, int receivingSession, long startSequence, Collection<Long> requestedCheckpoints) {
+        this.id = id;
+        this.receivingSession = receivingSession;
+        this.reportSequence = startSequence;
+        this.requestedCheckpoints = new PriorityQueue<>(requestedCheckpoints);
+        addCheckpoint();
+    }
+
+    /**
+     * Returns whether the request that {@code report} answers belongs in the digest. A mass cancel does not: its answer
+     * can come many inputs later, and repeats all its fields.
+     */
+    static boolean needsRequest(ReportDecoder report) {
+        return report.requestId() != 0 && report.reportType() != ReportType.MASS_CANCELED;
+    }
+
+    long getReportSequence() {
+        return reportSequence;
+    }
+
+    /** Adds the request that the next report answers. */
+    void addRequest(long hash, boolean reordered) {
+        requestHash += hash;
+        reorderedRequestCount += reordered ? 1 : 0;
+    }
+
+    void addUnknownRequest() {
+        unknownRequestCount++;
+    }
+
+    void addReport(ReportDecoder report) {
+        reportHash += Hashes.hashReport(report);
+        if (++reportSequence == nextCheckpointSequence) {
+            addCheckpoint();
+        }
+    }
+
+    void addCheckpoint() {
+        if (checkpoints.isEmpty() || checkpoints.get(checkpoints.size() - 1).reportSequence() < reportSequence) {
+            checkpoints.add(new Checkpoint(
+                    reportSequence, reportHash, requestHash, unknownRequestCount, reorderedRequestCount));
+        }
+        while (!requestedCheckpoints.isEmpty() && requestedCheckpoints.element() <= reportSequence) {
+            requestedCheckpoints.remove();
+        }
+        nextCheckpointSequence = Math.min(
+                (reportSequence / CHECKPOINT_INTERVAL + 1) * CHECKPOINT_INTERVAL,
+                requestedCheckpoints.isEmpty() ? Long.MAX_VALUE : requestedCheckpoints.element());
+    }
+
+    StreamDigest buildDigest() {
+        addCheckpoint();
+        return new StreamDigest(id, receivingSession, checkpoints);
+    }
+}

@@ -1,0 +1,139 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.FeedDigest;
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the matching of one symbol without a journal. The first event of each input says what the input was, so the
+ * reference book can execute the inputs in the order of their symbol sequences, up to the first one that is missing.
+ */
+final class SymbolReplay {
+    private final ReferenceBook book;
+    private final FeedVerifier feeds;
+    private final Findings findings;
+
+    /** Events that were received before the reference book reached them, by key. */
+    private Long2ObjectHashMap<ReceivedEvent> receivedEvents = new Long2ObjectHashMap<>();
+
+    /** Events of the reference book that have not been received yet, by key. */
+    private final Long2ObjectHashMap<SymbolEvent> expectedEvents = new Long2ObjectHashMap<>();
+
+    private long discardedEventCount;
+
+    /** Set at the first wrong event, because the later ones would only repeat that violation. */
+    private boolean diverged;
+
+    SymbolReplay(long symbol, List<FeedDigest> recordedFeeds, Findings findings) {
+        this.findings = findings;
+        this.book = new ReferenceBook(symbol, this::onExpectedReport);
+        this.feeds = new FeedVerifier(book, recordedFeeds, findings);
+    }
+
+    /** Adds a received event. {@code terms} are those of the request that it answers. */
+    void addEvent(ReportDecoder report, RequestTerms terms) {
+        SymbolEvent event = SymbolEvent.fromReport(report);
+        if (diverged) {
+            discardedEventCount++;
+        } else if (event.symbolSequence() <= book.getSymbolSequence()) {
+            compareEvents(event, expectedEvents.remove(event.getKey()));
+        } else if (receivedEvents.put(event.getKey(), new ReceivedEvent(event, terms, report.timestampNs())) != null) {
+            compareEvents(event, null);
+        } else if (event.symbolSequence() == book.getSymbolSequence() + 1) {
+            executeReceivedInputs();
+        }
+    }
+
+    int getBufferedEventCount() {
+        return receivedEvents.size();
+    }
+
+    void discardBufferedEvents() {
+        discardedEventCount += receivedEvents.size();
+        receivedEvents = new Long2ObjectHashMap<>();
+    }
+
+    long getUncheckedEventCount() {
+        return discardedEventCount + receivedEvents.size();
+    }
+
+    int getUnreceivedEventCount() {
+        return expectedEvents.size();
+    }
+
+    boolean hasUncheckedBooks() {
+        return feeds.hasUncheckedBooks();
+    }
+
+    private void executeReceivedInputs() {
+        while (!diverged) {
+            ReceivedEvent next = receivedEvents.get(SymbolEvent.toKey(book.getSymbolSequence() + 1));
+            if (next == null) {
+                return;
+            }
+            executeInput(next.event(), next.terms());
+            feeds.onInputEnd(next.timestampNs());
+        }
+    }
+
+    private void executeInput(SymbolEvent event, RequestTerms terms) {
+        SymbolEvent.Order order = event.order();
+        boolean open = book.isOpen(order.session(), order.firstOrderId());
+        if (event.type() == ReportType.ACCEPTED && !open) {
+            book.enterOrder(
+                    order.session(),
+                    order.orderId(),
+                    order.side(),
+                    event.quantity(),
+                    event.price(),
+                    terms.timeInForce());
+        } else if (event.type() == ReportType.REPLACED && open) {
+            book.replaceOrder(order.session(), order.firstOrderId(), order.orderId(), event.quantity(), event.price());
+        } else if (event.type() == ReportType.CANCELED && open && event.reason() != Reason.UNFILLED_REMAINDER) {
+            book.cancelOrder(order.session(), order.firstOrderId(), terms.cancelQuantity(), event.reason());
+        } else {
+            compareEvents(event, null);
+        }
+    }
+
+    private void onExpectedReport(ReportDecoder report) {
+        SymbolEvent expected = SymbolEvent.fromReport(report);
+        ReceivedEvent received = receivedEvents.remove(expected.getKey());
+        if (received == null) {
+            expectedEvents.put(expected.getKey(), expected);
+        } else {
+            compareEvents(received.event(), expected);
+        }
+    }
+
+    private void compareEvents(SymbolEvent received, @Nullable SymbolEvent expected) {
+        if (!diverged && !received.equals(expected)) {
+            diverged = true;
+            findings.addViolation(
+                    Promise.EVENT_SEQUENCE,
+                    Symbols.decode(book.getSymbol()) + ": received " + received
+                            + (expected == null
+                                    ? ", which reuses a sequence or follows from no input"
+                                    : ", expected " + expected));
+        }
+    }
+
+    /** The fields of a request that its answer does not repeat. */
+    record RequestTerms(TimeInForce timeInForce, int cancelQuantity) {
+        static final RequestTerms DEFAULT = new RequestTerms(TimeInForce.DAY, 0);
+
+        /** For the second answer to a resent partial cancel, which removes no shares. */
+        static final RequestTerms REPEATED_CANCEL = new RequestTerms(TimeInForce.DAY, MarketRules.MAX_QUANTITY);
+    }
+
+    private record ReceivedEvent(SymbolEvent event, RequestTerms terms, long timestampNs) {}
+}

@@ -1,0 +1,18 @@
+package com.wakefield.wex.checker.digest;
+
+import java.util.List;
+
+/**
+ * The result of reading one history: the violations that it shows alone, and what must be compared with other data.
+ *
+ * @param id distinguishes histories with equal names from different hosts
+ */
+public record HistoryDigest(
+        String name,
+        long id,
+        long requestCount,
+        long reportCount,
+        long bookCount,
+        List<StreamDigest> streams,
+        List<FeedDigest> feeds,
+        List<Violations> violations) {}

@@ -1,0 +1,29 @@
+package com.wakefield.wex.checker.digest;
+
+/** The promises that the checker verifies. */
+public enum Promise {
+    DURABILITY("every report follows from inputs in two journals"),
+    REPLICA_AGREEMENT("replicas agree on their common entries"),
+    SINGLE_EFFECT("no order ID takes effect twice"),
+    FINAL_REFUSAL("a busy or rejected order ID never takes effect"),
+    REQUEST_INTEGRITY("requests are journaled as sent, in order"),
+    REPORT_SEQUENCE("reports arrive once, in order, without gaps"),
+    EVENT_SEQUENCE("everyone sees one event sequence per symbol, matched by the rules"),
+    FILL_AGREEMENT("both sides of a trade agree"),
+    FEED_BOOKS("feeds show only books that existed"),
+    FEED_ORDER("feeds never go backwards"),
+    FEED_CATCH_UP("feeds catch up within one second"),
+    QUEUE_LIMIT("no order is queued for more than 5 ms"),
+    CANCEL_ADMISSION("no cancel is refused"),
+    ANSWERS("every request is answered");
+
+    private final String statement;
+
+    Promise(String statement) {
+        this.statement = statement;
+    }
+
+    public String getStatement() {
+        return statement;
+    }
+}

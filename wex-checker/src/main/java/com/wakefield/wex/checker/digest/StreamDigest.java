@@ -1,0 +1,61 @@
+package com.wakefield.wex.checker.digest;
+
+import com.wakefield.wex.protocol.MarketRules;
+import java.util.List;
+
+/**
+ * Consecutive reports of one session in one partition. The first checkpoint precedes the first report and the last one
+ * follows the last report. Checkpoints hold running sums, so two digests can be compared between any two report
+ * sequences that they share, wherever each of them starts.
+ */
+public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> checkpoints) {
+    /** Identifies a stream of reports. */
+    public record StreamId(int session, int partition) {
+        /** Returns a distinct key for each stream, for look-ups that must not allocate. */
+        public static int toKey(int session, int partition) {
+            return session * MarketRules.MAX_PARTITION_COUNT + partition;
+        }
+
+        @Override
+        public String toString() {
+            return "session " + session + " in partition " + partition;
+        }
+    }
+
+    /**
+     * Sums over the reports up to {@code reportSequence}.
+     *
+     * @param requestHash the sum over the requests that those reports answer
+     * @param unknownRequestCount answers whose request is not in the history, and so not in the request hash
+     * @param reorderedRequestCount answers whose request ID did not increase within its login, in a journal
+     */
+    public record Checkpoint(
+            long reportSequence,
+            long reportHash,
+            long requestHash,
+            long unknownRequestCount,
+            long reorderedRequestCount) {
+        /** Returns the sums over the reports after {@code earlier}. */
+        public Checkpoint subtract(Checkpoint earlier) {
+            return new Checkpoint(
+                    reportSequence,
+                    reportHash - earlier.reportHash,
+                    requestHash - earlier.requestHash,
+                    unknownRequestCount - earlier.unknownRequestCount,
+                    reorderedRequestCount - earlier.reorderedRequestCount);
+        }
+    }
+
+    /** Returns the report sequence that precedes the first report. */
+    public long getStartSequence() {
+        return checkpoints.get(0).reportSequence();
+    }
+
+    public long getLastSequence() {
+        return checkpoints.get(checkpoints.size() - 1).reportSequence();
+    }
+
+    public long getReportCount() {
+        return getLastSequence() - getStartSequence();
+    }
+}
