@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * recent others, because a request that the client library resent can have a second answer.
  */
 final class RequestTracker {
-    private static final int MAX_SETTLED_REQUEST_COUNT = 100_000;
+    static final int MAX_SETTLED_REQUEST_COUNT = 100_000;
 
     private final Findings findings;
     private final Int2ObjectHashMap<SessionRequests> sessions = new Int2ObjectHashMap<>();

@@ -1,9 +1,9 @@
 package com.wakefield.wex.checker.history;
 
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.nio.ByteOrder;
-import org.agrona.DirectBuffer;
 
 /** The non-cryptographic 64-bit hash behind every digest. Its values are stored, so it is part of the file formats. */
 public final class Hashes {
@@ -17,20 +17,21 @@ public final class Hashes {
         return mixed ^ (mixed >>> 31);
     }
 
+    /** Hashes the fields that the application sets. The client library may add an order ID to a resent cancel. */
     public static long hashRequest(RequestDecoder request) {
-        return hashBytes(request.buffer(), request.offset(), RequestDecoder.ENCODED_LENGTH);
+        long hash = combine(0, request.requestId());
+        hash = combine(hash, request.action() == Action.CANCEL ? 0 : request.orderId());
+        hash = combine(combine(hash, request.firstOrderId()), request.symbol());
+        hash = combine(combine(hash, request.price()), request.quantity());
+        hash = combine(combine(hash, request.actionRaw()), request.sideRaw());
+        return combine(combine(hash, request.orderTypeRaw()), request.timeInForceRaw());
     }
 
     public static long hashReport(ReportDecoder report) {
-        return hashBytes(report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH);
-    }
-
-    private static long hashBytes(DirectBuffer buffer, int offset, int length) {
-        int lastWordOffset = offset + length - Long.BYTES;
         long hash = 0;
-        for (int wordOffset = offset; wordOffset < lastWordOffset; wordOffset += Long.BYTES) {
-            hash = combine(hash, buffer.getLong(wordOffset, ByteOrder.LITTLE_ENDIAN));
+        for (int offset = 0; offset < ReportDecoder.BLOCK_LENGTH; offset += Long.BYTES) {
+            hash = combine(hash, report.buffer().getLong(report.offset() + offset, ByteOrder.LITTLE_ENDIAN));
         }
-        return combine(hash, buffer.getLong(lastWordOffset, ByteOrder.LITTLE_ENDIAN));
+        return hash;
     }
 }

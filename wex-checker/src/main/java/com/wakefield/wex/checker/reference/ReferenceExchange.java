@@ -109,11 +109,12 @@ public final class ReferenceExchange implements InputHandler {
         }
         RequestDecoder request = input.request();
         reporter.setAnswer(request.requestId(), input.queuedUs());
+        boolean hasOrderId = request.action() != Action.CANCEL || request.orderId() != 0;
+        if (hasOrderId && (request.orderId() <= session.highestOrderId || Booleans.decode(input.knownDuplicate()))) {
+            refuseRequest(input, ReportType.DUPLICATE, Reason.NONE);
+            return;
+        }
         if (request.action() != Action.CANCEL) {
-            if (request.orderId() <= session.highestOrderId || Booleans.decode(input.knownDuplicate())) {
-                refuseRequest(input, ReportType.DUPLICATE, Reason.NONE);
-                return;
-            }
             session.highestOrderId = request.orderId();
         }
         ReferenceBook book = findBook(request.symbol());

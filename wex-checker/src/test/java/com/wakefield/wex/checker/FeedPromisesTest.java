@@ -1,0 +1,128 @@
+package com.wakefield.wex.checker;
+
+import static com.wakefield.wex.checker.ResultAssertions.assertViolates;
+import static com.wakefield.wex.checker.ScriptedRun.ACME;
+import static com.wakefield.wex.checker.ScriptedRun.BUYER;
+import static com.wakefield.wex.checker.ScriptedRun.PRICE;
+import static com.wakefield.wex.checker.ScriptedRun.SELLER;
+
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.history.BookDigest;
+import com.wakefield.wex.checker.history.HistoryWriter;
+import com.wakefield.wex.protocol.codec.Side;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FeedPromisesTest {
+    private static final int SUBSCRIBER = 1;
+    private static final int DEPTH = 10;
+    private static final long MILLISECOND_NS = 1_000_000;
+
+    private final ScriptedRun run = new ScriptedRun();
+    private final HistoryWriter writer = run.getWriter();
+    private long digestAfterBid;
+    private long digestAfterTrade;
+
+    @BeforeEach
+    void enterABidAndTradePartOfIt() {
+        writer.recordSubscription(SUBSCRIBER, ACME, 0);
+        run.processRequest(run.sendOrder(BUYER, 1, 100));
+        digestAfterBid = BookDigest.hashTotals(0, 0, 0, 0) + BookDigest.hashLevel(Side.BUY, 0, PRICE, 100, 1);
+        run.processRequest(run.sendOrder(SELLER, 1, 30));
+        digestAfterTrade = BookDigest.hashTotals(PRICE, 30, 30, 1) + BookDigest.hashLevel(Side.BUY, 0, PRICE, 70, 1);
+    }
+
+    @Test
+    void shouldPassBooksThatExisted() {
+        receiveBook(0, BookDigest.hashTotals(0, 0, 0, 0), 1);
+        receiveBook(1, digestAfterBid, 2);
+        receiveBook(3, digestAfterTrade, 3);
+        receiveBook(3, digestAfterTrade, 4);
+
+        assertBothChecksFind();
+    }
+
+    @Test
+    void shouldCatchABookThatNeverExisted() {
+        receiveBook(3, digestAfterBid, 1);
+
+        assertBothChecksFind(Promise.FEED_BOOKS);
+    }
+
+    @Test
+    void shouldCatchABookFromTheMiddleOfAnInput() {
+        receiveBook(2, digestAfterBid, 1);
+
+        assertBothChecksFind(Promise.FEED_BOOKS);
+    }
+
+    @Test
+    void shouldCatchABookThatIsAheadOfTheJournal() {
+        receiveBook(4, digestAfterTrade, 1);
+
+        assertViolates(run.checkWithJournals(), Promise.FEED_BOOKS);
+    }
+
+    @Test
+    void shouldCatchAFeedThatGoesBackwards() {
+        receiveBook(3, digestAfterTrade, 1);
+        receiveBook(1, digestAfterBid, 2);
+
+        assertBothChecksFind(Promise.FEED_ORDER);
+    }
+
+    @Test
+    void shouldPassAFeedThatCatchesUpAtTheDeadline() {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 1_010);
+        writer.recordReadingStopped(SUBSCRIBER, 5_000 * MILLISECOND_NS);
+
+        assertBothChecksFind();
+    }
+
+    @Test
+    void shouldCatchAFeedThatCatchesUpLate() {
+        receiveBook(1, digestAfterBid, 1);
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 1_011);
+
+        assertBothChecksFind(Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldCatchAFeedThatNeverDeliversABook() {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordReadingStopped(SUBSCRIBER, 2_000 * MILLISECOND_NS);
+
+        assertBothChecksFind(Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldTimeAPausedSubscriberFromWhenItResumes() {
+        writer.recordCatchUpAllowance(SUBSCRIBER, 500 * MILLISECOND_NS, 0);
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordReadingStopped(SUBSCRIBER, 20 * MILLISECOND_NS);
+        writer.recordReadingResumed(SUBSCRIBER, 5_000 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 6_400);
+
+        assertBothChecksFind();
+    }
+
+    @Test
+    void shouldCatchAFeedThatIsLateAfterAPause() {
+        writer.recordReadingStopped(SUBSCRIBER, 0);
+        writer.recordReadingResumed(SUBSCRIBER, 5_000 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 6_400);
+
+        assertBothChecksFind(Promise.FEED_CATCH_UP);
+    }
+
+    private void receiveBook(long symbolSequence, long digest, long timeMs) {
+        writer.recordBook(SUBSCRIBER, ACME, symbolSequence, DEPTH, digest, timeMs * MILLISECOND_NS);
+    }
+
+    private void assertBothChecksFind(Promise... expected) {
+        assertViolates(run.checkWithJournals(), expected);
+        assertViolates(run.checkWithoutJournals(), expected);
+    }
+}

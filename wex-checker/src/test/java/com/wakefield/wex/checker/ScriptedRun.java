@@ -1,0 +1,230 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.history.HistoryWriter;
+import com.wakefield.wex.checker.history.MemoryHistory;
+import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.checker.reference.ReferenceExchange;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
+import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** One partition and one history, with separate steps to send, journal and deliver, so that a test can break each. */
+final class ScriptedRun {
+    static final long ACME = Symbols.encode("ACME");
+    static final int PRICE = 100_000;
+    static final int BUYER = 1;
+    static final int SELLER = 2;
+
+    private final List<MemoryHistory> histories = new ArrayList<>();
+    private final List<Input> inputs = new ArrayList<>();
+    private final List<Report> undelivered = new ArrayList<>();
+    private final Map<Integer, Long> lastReportSequences = new HashMap<>();
+    private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
+    private long lastRequestId;
+    private long nowNs;
+
+    ScriptedRun() {
+        journalInput(
+                new StartDayInputEncoder(),
+                input -> input.rulesVersion(MarketRules.VERSION).maxOpenOrdersPerSession(Integer.MAX_VALUE));
+        journalInput(new ListSymbolInputEncoder(), input -> input.symbol(ACME));
+        startHistory();
+    }
+
+    /** Logs both sessions in again, as a new run does. */
+    void startHistory() {
+        histories.add(new MemoryHistory("run-" + histories.size()));
+        lastRequestId = 0;
+        for (int session : List.of(BUYER, SELLER)) {
+            journalInput(
+                    new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
+            StreamOpenedEncoder stream = new StreamOpenedEncoder();
+            Frame frame = new Frame().wrap(Frame.allocate(stream), 0);
+            long lastSequence = lastReportSequences.getOrDefault(session, 0L);
+            stream.session(session).lastReportSequence(lastSequence);
+            getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
+        }
+    }
+
+    HistoryWriter getWriter() {
+        return histories.get(histories.size() - 1).getWriter();
+    }
+
+    List<MemoryHistory> finishHistories() {
+        histories.forEach(history -> history.getWriter().close());
+        return histories;
+    }
+
+    CheckResult checkWithJournals() {
+        return Checker.check(finishHistories(), createReplicas(), Runnable::run);
+    }
+
+    CheckResult checkWithoutJournals() {
+        return Checker.check(finishHistories(), List.of(), Runnable::run);
+    }
+
+    ReferenceBook getBook() {
+        return exchange.findBook(ACME);
+    }
+
+    /** Sends a day limit order: a buy for {@link #BUYER} and a sell for {@link #SELLER}. */
+    Request sendOrder(int session, long orderId, int quantity) {
+        return sendRequest(
+                session,
+                request -> request.action(Action.ENTER)
+                        .orderId(orderId)
+                        .side(session == BUYER ? Side.BUY : Side.SELL)
+                        .quantity(quantity)
+                        .price(PRICE));
+    }
+
+    Request sendCancel(int session, long firstOrderId) {
+        return sendRequest(session, request -> request.action(Action.CANCEL).firstOrderId(firstOrderId));
+    }
+
+    Request sendRequest(int session, Consumer<RequestEncoder> fields) {
+        Request request = new Request(session, new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]));
+        fields.accept(request.getEncoder().requestId(++lastRequestId).symbol(ACME));
+        getWriter().recordRequest(session, request.getDecoder(), ++nowNs);
+        return request;
+    }
+
+    /** Journals {@code request} and delivers its reports. */
+    void processRequest(Request request) {
+        journalRequest(request).forEach(this::deliverReport);
+    }
+
+    List<Report> journalRequest(Request request) {
+        return journalRequest(request, 0);
+    }
+
+    List<Report> journalRequest(Request request, int queuedUs) {
+        undelivered.clear();
+        journalInput(new OrderInputEncoder(), input -> {
+            input.session(request.session()).loginNumber(histories.size()).queuedUs(queuedUs);
+            input.buffer().putBytes(input.request().offset(), request.bytes().byteArray());
+        });
+        while (exchange.hasUnfinishedMassCancel()) {
+            journalInput(new ContinueInputEncoder(), input -> {});
+        }
+        return List.copyOf(undelivered);
+    }
+
+    void deliverReport(Report report) {
+        getWriter().recordReport(report.getDecoder().session(), report.getDecoder(), ++nowNs);
+    }
+
+    /** Delivers a gateway's answer. */
+    void refuseRequest(Request request, ReportType type) {
+        Report report = new Report(new UnsafeBuffer(new byte[ReportEncoder.BLOCK_LENGTH]));
+        report.getEncoder()
+                .reportType(type)
+                .session(request.session())
+                .symbol(ACME)
+                .requestId(request.getDecoder().requestId());
+        deliverReport(report);
+    }
+
+    /** Returns a copy of the journal so far, one entry for each input. */
+    List<Input> copyJournal() {
+        return new ArrayList<>(inputs);
+    }
+
+    List<ReplicaJournal> createReplicas() {
+        return createReplicas(List.of(inputs, inputs, inputs));
+    }
+
+    static List<ReplicaJournal> createReplicas(List<List<Input>> journals) {
+        return IntStream.range(0, journals.size())
+                .mapToObj(
+                        index -> new ReplicaJournal("replica-" + index, 0, encodeEntries(journals.get(index))::forEach))
+                .toList();
+    }
+
+    static List<LogRecord> encodeEntries(List<Input> journal) {
+        List<LogRecord> entries = new ArrayList<>();
+        CRC32C runningChecksum = new CRC32C();
+        long position = 0;
+        for (Input input : journal) {
+            ByteBuffer entry = ByteBuffer.allocate(
+                            LogRecord.HEADER_LENGTH + input.frame().capacity())
+                    .order(ByteOrder.LITTLE_ENDIAN);
+            entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity())
+                    .putLong(LogRecord.POSITION_OFFSET, position)
+                    .putLong(LogRecord.EPOCH_OFFSET, input.epoch())
+                    .putLong(LogRecord.TIMESTAMP_OFFSET, input.timestampNs())
+                    .put(LogRecord.HEADER_LENGTH, input.frame().byteArray());
+            runningChecksum.update(entry.array());
+            entry.putInt(LogRecord.CHECKSUM_OFFSET, (int) runningChecksum.getValue());
+            entries.add(new LogRecord().wrap(new UnsafeBuffer(entry), 0));
+            position += entry.capacity();
+        }
+        return entries;
+    }
+
+    private <T extends MessageEncoderFlyweight> void journalInput(T encoder, Consumer<T> fields) {
+        UnsafeBuffer frame = Frame.allocate(encoder);
+        fields.accept(encoder);
+        inputs.add(new Input(1, ++nowNs, frame));
+        exchange.onInput(nowNs, new Frame().wrap(frame, 0));
+    }
+
+    private void onReport(ReportDecoder report) {
+        byte[] bytes = new byte[ReportDecoder.BLOCK_LENGTH];
+        report.buffer().getBytes(report.offset(), bytes);
+        undelivered.add(new Report(new UnsafeBuffer(bytes)));
+        lastReportSequences.put(report.session(), report.reportSequence());
+    }
+
+    record Input(long epoch, long timestampNs, UnsafeBuffer frame) {
+        static Input createEpochStart(long epoch) {
+            return new Input(epoch, 0, new UnsafeBuffer(new byte[0]));
+        }
+    }
+
+    record Request(int session, UnsafeBuffer bytes) {
+        RequestEncoder getEncoder() {
+            return new RequestEncoder().wrap(bytes, 0);
+        }
+
+        RequestDecoder getDecoder() {
+            return new RequestDecoder().wrap(bytes, 0);
+        }
+    }
+
+    record Report(UnsafeBuffer bytes) {
+        ReportEncoder getEncoder() {
+            return new ReportEncoder().wrap(bytes, 0);
+        }
+
+        ReportDecoder getDecoder() {
+            return new ReportDecoder().wrap(bytes, 0, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);
+        }
+    }
+}
