@@ -21,22 +21,24 @@ final class Applier<S extends StateMachine> {
     private final long[] hashHistory = new long[HASH_HISTORY_LENGTH];
     private long historyCount;
     private long epoch;
+    private long position;
 
     Applier(EventLoop loop, Journal journal, OutputAppender output, S stateMachine, JournalEnd appliedEnd) {
         this.stateMachine = stateMachine;
         this.output = output;
         this.epoch = appliedEnd.lastEpoch();
         this.cursor = new LogCursor(loop, journal, appliedEnd.position(), this::applyEntries);
-        recordHash(appliedEnd.position());
+        this.position = appliedEnd.position();
+        recordHash();
     }
 
     S getStateMachine() {
         return stateMachine;
     }
 
-    /** Returns the end of the last applied batch of entries. */
+    /** Returns the end of the last applied entry. */
     long getPosition() {
-        return cursor.getPosition();
+        return position;
     }
 
     /** Returns the epoch of the last applied entry. */
@@ -49,11 +51,11 @@ final class Applier<S extends StateMachine> {
         return cursor.poll(savedPosition);
     }
 
-    /** Returns the state hash after the entry that ends at {@code position}, if it is still remembered. */
-    OptionalLong findStateHash(long position) {
+    /** Returns the state hash after the entry that ends at {@code endPosition}, if it is still remembered. */
+    OptionalLong findStateHash(long endPosition) {
         for (long count = historyCount; count > Math.max(0, historyCount - HASH_HISTORY_LENGTH); count--) {
             int index = (int) ((count - 1) % HASH_HISTORY_LENGTH);
-            if (positionHistory[index] == position) {
+            if (positionHistory[index] == endPosition) {
                 return OptionalLong.of(hashHistory[index]);
             }
         }
@@ -64,11 +66,12 @@ final class Applier<S extends StateMachine> {
         for (int offset = firstOffset; offset < firstOffset + length; offset += entry.getLength()) {
             stateMachine.apply(entry.wrap(entries, offset), output);
             epoch = entry.getEpoch();
-            recordHash(entry.getEndPosition());
+            position = entry.getEndPosition();
+            recordHash();
         }
     }
 
-    private void recordHash(long position) {
+    private void recordHash() {
         int index = (int) (historyCount++ % HASH_HISTORY_LENGTH);
         positionHistory[index] = position;
         hashHistory[index] = stateMachine.getStateHash();

@@ -88,6 +88,11 @@ public final class Connection {
         return output.getPendingBytes();
     }
 
+    /** Returns whether the socket's send buffer was full at the last write. */
+    public boolean isWriteBlocked() {
+        return writeBlocked;
+    }
+
     /** Writes pending output now instead of at the end of the iteration. */
     public void flush() {
         if (!writeBlocked) {

@@ -1,0 +1,61 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.protocol.Symbols;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The reference data that a gateway looks up: accounts, and the partition of each symbol. */
+final class Directory {
+    static final int UNKNOWN_SYMBOL = -1;
+
+    private final int tradingDay;
+    private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(UNKNOWN_SYMBOL);
+    private final Map<String, Account> accountsByUsername = new HashMap<>();
+    private final Map<String, List<Integer>> tradingSessionsByMember = new HashMap<>();
+
+    Directory(ClusterConfig config) {
+        tradingDay = config.tradingDay();
+        for (Listing listing : config.listings()) {
+            partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
+        }
+        for (Account account : config.accounts()) {
+            if (account.protocol() == AccessProtocol.NATIVE || account.protocol() == AccessProtocol.DROP_COPY) {
+                accountsByUsername.put(account.credentials().username(), account);
+            }
+            if (account.protocol() == AccessProtocol.NATIVE || account.protocol() == AccessProtocol.FIX) {
+                tradingSessionsByMember
+                        .computeIfAbsent(account.member(), member -> new ArrayList<>())
+                        .add(account.session());
+            }
+        }
+    }
+
+    int getTradingDay() {
+        return tradingDay;
+    }
+
+    /** Returns the partition of {@code symbol}, or {@link #UNKNOWN_SYMBOL}. */
+    int findPartition(long symbol) {
+        return (int) partitionsBySymbol.get(symbol);
+    }
+
+    @Nullable
+    Account findAccount(String username) {
+        return accountsByUsername.get(username);
+    }
+
+    /** Returns the sessions whose reports {@code account} receives. */
+    List<Integer> getReadableSessions(Account account) {
+        return account.protocol() == AccessProtocol.DROP_COPY
+                ? tradingSessionsByMember.getOrDefault(account.member(), List.of())
+                : List.of(account.session());
+    }
+}

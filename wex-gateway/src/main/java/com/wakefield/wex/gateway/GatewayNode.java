@@ -1,0 +1,64 @@
+package com.wakefield.wex.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Terminates members' connections and routes their requests to the partitions. A gateway stores nothing durable, so any
+ * gateway can resume any session.
+ */
+public final class GatewayNode implements Node, Acceptor {
+    // The frame limit also bounds what one member can have read in one iteration of the event loop.
+    private static final ConnectionOptions MEMBER_OPTIONS =
+            new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15));
+
+    private final EventLoop loop;
+    private final Directory directory;
+    private final List<PartitionClient> partitions;
+
+    public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
+        this.loop = loop;
+        this.directory = new Directory(config);
+        this.partitions = IntStream.range(0, config.getPartitionCount())
+                .mapToObj(partition -> new PartitionClient(loop, config, node, partition))
+                .toList();
+        loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
+    }
+
+    @Override
+    public Role getRole() {
+        return Role.UP;
+    }
+
+    @Override
+    public boolean isReady() {
+        return partitions.stream().allMatch(PartitionClient::hasPrimary);
+    }
+
+    @Override
+    public @Nullable String findPassword(String username) {
+        Account account = directory.findAccount(username);
+        return account == null ? null : account.credentials().password();
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection, String username) {
+        return new MemberConnection(
+                loop, directory, partitions, connection, requireNonNull(directory.findAccount(username)));
+    }
+}

@@ -1,0 +1,111 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LoginDecoder;
+import com.wakefield.wex.protocol.codec.LoginRejectReason;
+import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
+import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
+import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Dispatches the messages of one authenticated member connection, which carries at most one login. */
+final class MemberConnection implements ConnectionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberConnection.class);
+
+    private final EventLoop loop;
+    private final Directory directory;
+    private final List<PartitionClient> partitions;
+    private final Connection connection;
+    private final Account account;
+    private final ResumePositions resumePositions;
+    private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
+    private @Nullable MemberLogin login;
+
+    MemberConnection(
+            EventLoop loop,
+            Directory directory,
+            List<PartitionClient> partitions,
+            Connection connection,
+            Account account) {
+        this.loop = loop;
+        this.directory = directory;
+        this.partitions = partitions;
+        this.connection = connection;
+        this.account = account;
+        this.resumePositions = new ResumePositions(getReadableSessions(), partitions.size());
+    }
+
+    Connection getConnection() {
+        return connection;
+    }
+
+    Account getAccount() {
+        return account;
+    }
+
+    List<Integer> getReadableSessions() {
+        return directory.getReadableSessions(account);
+    }
+
+    ResumePositions getResumePositions() {
+        return resumePositions;
+    }
+
+    /** Ends the login and closes the connection. */
+    void reject(LoginRejectReason reason, int currentLoginNumber) {
+        connection
+                .append(new LoginRejectedEncoder())
+                .tradingDay(directory.getTradingDay())
+                .loginNumber(currentLoginNumber)
+                .reason(reason);
+        connection.disconnect(DisconnectReason.LOGIN_REJECTED, reason.name());
+        closeLogin();
+    }
+
+    @Override
+    public void onFrame(Connection source, Frame frame) {
+        if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
+            login.getRequestRouter().route(frame.decode(requestDecoder).request());
+        } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
+            onLogin(frame.decode(new LoginDecoder()));
+        } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
+            throw frame.createUnexpectedTypeException();
+        } else if (!resumePositions.add(frame.decode(new ResumeStreamDecoder()))) {
+            reject(LoginRejectReason.INVALID_RESUME_POSITION, 0);
+        }
+    }
+
+    @Override
+    public void onClose(Connection source, DisconnectReason reason, String message) {
+        if (reason == DisconnectReason.PROTOCOL_ERROR || reason == DisconnectReason.TIMEOUT) {
+            LOG.info("session {} disconnected: {}", account.session(), message);
+        }
+        closeLogin();
+    }
+
+    private void onLogin(LoginDecoder request) {
+        if (request.loginNumber() < 1) {
+            throw new ProtocolException("loginNumber " + request.loginNumber() + " is not positive");
+        }
+        if (request.tradingDay() == directory.getTradingDay()) {
+            login = new MemberLogin(loop, directory, partitions, this, request);
+        } else {
+            reject(LoginRejectReason.WRONG_TRADING_DAY, 0);
+        }
+    }
+
+    private void closeLogin() {
+        if (login != null) {
+            login.close();
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package com.wakefield.wex.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.LinkAckDecoder;
+import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's view of one partition. It tracks the primary and forwards inputs to it as far as credit allows. When
+ * credit is short, sessions take turns, so that busy replies fall first on the sessions that send most.
+ */
+final class PartitionClient {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionClient.class);
+    private static final int INPUTS_PER_TURN = 16;
+    private static final long EXPIRY_INTERVAL_NS = MICROSECONDS.toNanos(250);
+
+    private final EventLoop loop;
+    private final int index;
+    private final long linkId;
+    private final InputWindow window = new InputWindow();
+    private final ReportRouter reportRouter = new ReportRouter();
+    private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
+    private final Timer expiryTimer;
+    private final List<ReplicaLink> replicas;
+    private final ReportSourceSelector sourceSelector;
+    private @Nullable ReplicaLink primary;
+    private long epoch;
+    private long seenEpoch;
+    private long seenPosition;
+
+    PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index) {
+        this.loop = loop;
+        this.index = index;
+        this.linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+        this.expiryTimer = loop.createTimer(this::expireHeldOrders);
+        Credentials credentials = config.getNodeCredentials(gateway);
+        this.replicas = IntStream.range(0, config.getReplicas(index).size())
+                .mapToObj(replicaIndex -> new ReplicaLink(loop, config, credentials, this, replicaIndex))
+                .toList();
+        int gatewayIndex = config.getNodes(NodeKind.GATEWAY).indexOf(gateway);
+        this.sourceSelector =
+                new ReportSourceSelector(loop, config.settings().replyPolicy(), gatewayIndex, replicas, reportRouter);
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    ReportRouter getReportRouter() {
+        return reportRouter;
+    }
+
+    boolean hasPrimary() {
+        return primary != null;
+    }
+
+    boolean hasCredit() {
+        return primary != null && window.hasCredit();
+    }
+
+    /** Sends an input to the primary. Requires {@link #hasCredit}. */
+    void forward(DirectBuffer input, int offset, int length) {
+        window.add(input, offset, length, loop.getNowNs());
+        requireNonNull(primary).getConnection().appendFrames(input, offset, length);
+    }
+
+    /** Gives {@code route} turns to forward, and expires its orders, until it holds nothing more. */
+    void addWaitingRoute(SessionRoute route) {
+        waitingRoutes.add(route);
+        if (!expiryTimer.isScheduled()) {
+            expiryTimer.schedule(EXPIRY_INTERVAL_NS);
+        }
+    }
+
+    /** Uses all available credit for held inputs. Afterwards, any remaining credit is free for new ones. */
+    void forwardHeldInputs() {
+        int idleTurnCount = 0;
+        while (idleTurnCount < waitingRoutes.size() && hasCredit()) {
+            SessionRoute route = waitingRoutes.remove();
+            int forwardedCount = route.forwardHeldInputs(INPUTS_PER_TURN);
+            if (route.continueWaiting()) {
+                waitingRoutes.add(route);
+                idleTurnCount = forwardedCount == 0 ? idleTurnCount + 1 : 0;
+            }
+        }
+    }
+
+    void sendOpenLink(Connection connection, long primaryEpoch) {
+        connection
+                .append(new OpenLinkEncoder())
+                .linkId(linkId)
+                .epoch(primaryEpoch)
+                .nextLinkSequence(window.getFirstSequence())
+                .seenEpoch(seenEpoch)
+                .seenPosition(seenPosition);
+    }
+
+    void onAck(ReplicaLink replica, LinkAckDecoder ack) {
+        window.acknowledge(ack.linkSequence(), loop.getNowNs());
+        if (ack.appliedPosition() > seenPosition) {
+            seenEpoch = ack.appliedEpoch();
+            seenPosition = ack.appliedPosition();
+        }
+        if (replica == primary) {
+            window.setCredit(ack.creditPerMs());
+        }
+        sourceSelector.onAck(ack.linkSequence());
+        forwardHeldInputs();
+    }
+
+    void onReplicaChange() {
+        long previousEpoch = epoch;
+        ReplicaLink previousPrimary = primary;
+        for (ReplicaLink replica : replicas) {
+            if (replica.getRole() != ReplicaRole.RECOVERING) {
+                epoch = Math.max(epoch, replica.getEpoch());
+            }
+        }
+        primary = replicas.stream()
+                .filter(replica -> replica.getRole() == ReplicaRole.PRIMARY && replica.getEpoch() == epoch)
+                .findAny()
+                .orElse(null);
+        sourceSelector.select(epoch);
+        if (primary != null && (primary != previousPrimary || epoch != previousEpoch)) {
+            sendOpenLink(primary.getConnection(), epoch);
+            window.resendAll(primary.getConnection());
+            forwardHeldInputs();
+            primary.getConnection().flush();
+            LOG.info("the primary of partition {} is {} in epoch {}", index, primary, epoch);
+        }
+    }
+
+    private void expireHeldOrders() {
+        for (int remaining = waitingRoutes.size(); remaining > 0; remaining--) {
+            SessionRoute route = waitingRoutes.remove();
+            route.expireHeldOrders();
+            if (route.continueWaiting()) {
+                addWaitingRoute(route);
+            }
+        }
+    }
+}

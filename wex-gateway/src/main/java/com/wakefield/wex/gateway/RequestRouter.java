@@ -1,0 +1,61 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Turns one login's requests into journal inputs, and passes each to the route of its symbol's partition. */
+final class RequestRouter {
+    private final Directory directory;
+    private final MemberOutput output;
+    private final SessionRoute[] routes;
+    private final boolean readOnly;
+    private final OrderInputEncoder inputEncoder = new OrderInputEncoder();
+    private final UnsafeBuffer input = Frame.allocate(inputEncoder);
+    private long highestOrderId;
+
+    RequestRouter(Directory directory, Account account, int loginNumber, MemberOutput output, SessionRoute[] routes) {
+        this.directory = directory;
+        this.output = output;
+        this.routes = routes;
+        this.readOnly = account.protocol() != AccessProtocol.NATIVE;
+        inputEncoder.session(account.session()).loginNumber(loginNumber);
+    }
+
+    void route(RequestDecoder request) {
+        boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
+        if (readOnly || (takesOrderId && request.orderId() <= 0)) {
+            output.refuse(
+                    request, 0, ReportType.REJECTED, readOnly ? Reason.READ_ONLY_SESSION : Reason.INVALID_ORDER_ID);
+            return;
+        }
+        // The partition answers even a known duplicate, so that the answer follows the reports of the first copy.
+        boolean knownDuplicate = takesOrderId && request.orderId() <= highestOrderId;
+        if (takesOrderId && !knownDuplicate) {
+            highestOrderId = request.orderId();
+        }
+        Requests.copy(
+                request,
+                inputEncoder.knownDuplicate(Booleans.encode(knownDuplicate)).request());
+        int partition = directory.findPartition(request.symbol());
+        if (partition != Directory.UNKNOWN_SYMBOL) {
+            routes[partition].submit(input);
+        } else if (Requests.isForAllPartitions(request)) {
+            for (SessionRoute route : routes) {
+                route.submit(input);
+            }
+        } else if (knownDuplicate) {
+            output.refuse(request, 0, ReportType.DUPLICATE, Reason.NONE);
+        } else {
+            output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        }
+    }
+}

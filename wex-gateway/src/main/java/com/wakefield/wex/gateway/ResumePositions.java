@@ -1,0 +1,36 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Where a member asks each of its streams to start. */
+final class ResumePositions {
+    private record StreamKey(int session, int partition) {}
+
+    private final List<Integer> readableSessions;
+    private final int partitionCount;
+    private final Map<StreamKey, Long> lastSequences = new HashMap<>();
+
+    ResumePositions(List<Integer> readableSessions, int partitionCount) {
+        this.readableSessions = readableSessions;
+        this.partitionCount = partitionCount;
+    }
+
+    /** Records a position and returns true, unless it is negative or names a stream that the member may not read. */
+    boolean add(ResumeStreamDecoder resume) {
+        if (resume.lastReportSequence() < 0
+                || resume.partition() >= partitionCount
+                || !readableSessions.contains(resume.session())) {
+            return false;
+        }
+        lastSequences.put(new StreamKey(resume.session(), resume.partition()), resume.lastReportSequence());
+        return true;
+    }
+
+    /** Returns the last report that the member has seen of a stream, or {@code defaultSequence} if it named none. */
+    long getLastSequence(int session, int partition, long defaultSequence) {
+        return lastSequences.getOrDefault(new StreamKey(session, partition), defaultSequence);
+    }
+}

@@ -1,0 +1,49 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.protocol.LogRecord;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/** Consecutive sealed blocks of one session, loaded from the last to the first by following their links. */
+final class BlockRange {
+    private final ArrayDeque<ReportBlock> blocks = new ArrayDeque<>();
+    private final long startIndex;
+    private final long endIndex;
+    private long nextPosition;
+
+    BlockRange(long startIndex, long endIndex, long lastBlockPosition) {
+        this.startIndex = startIndex;
+        this.endIndex = endIndex;
+        this.nextPosition = lastBlockPosition;
+    }
+
+    /** Returns the index after the last block, among all blocks of the session. */
+    long getEndIndex() {
+        return endIndex;
+    }
+
+    /** Returns the position of the next block to load. */
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    /** Returns the loaded blocks, oldest first. */
+    Collection<ReportBlock> getBlocks() {
+        return blocks;
+    }
+
+    /** Loads blocks until {@code recordsByPosition} lacks one, and returns whether the range is complete. */
+    boolean load(LongFunction<Optional<LogRecord>> recordsByPosition) {
+        while (blocks.size() < endIndex - startIndex) {
+            Optional<LogRecord> record = recordsByPosition.apply(nextPosition);
+            if (record.isEmpty()) {
+                return false;
+            }
+            blocks.addFirst(ReportBlock.copyOf(record.get()));
+            nextPosition = blocks.getFirst().getPreviousPosition();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,146 @@
+package com.wakefield.wex.partition;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.LinkAckEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.SubscribeReportsDecoder;
+import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import org.agrona.collections.IntHashSet;
+
+/** A replica's end of one gateway's connection: inputs in; reports, acknowledgements and credit out. */
+final class GatewayLink {
+    /** An acknowledgement joins any other output for free. Alone, it costs a system call and is sent this often. */
+    private static final long ACK_INTERVAL_NS = MICROSECONDS.toNanos(500);
+
+    private static final long ACTIVITY_TIMEOUT_NS = MILLISECONDS.toNanos(20);
+
+    private final EventLoop loop;
+    private final Replica<PartitionState> replica;
+    private final Connection connection;
+    private final long linkId;
+    private final ReportSubscriptions subscriptions;
+    private final InputReceiver inputReceiver;
+    private final ReportSender reportSender;
+    private final IntHashSet subscribedSessions = new IntHashSet();
+    private final LinkAckEncoder ackEncoder = new LinkAckEncoder();
+    private final Timer wakeUpTimer;
+    private long acknowledgedSequence;
+    private long acknowledgedPosition;
+    private long nextAckNs;
+    private long activeUntilNs;
+
+    GatewayLink(
+            EventLoop loop,
+            Replica<PartitionState> replica,
+            Connection connection,
+            long linkId,
+            Sequencer sequencer,
+            ReportSubscriptions subscriptions) {
+        if (linkId <= 0) {
+            throw new ProtocolException("linkId " + linkId + " is not positive");
+        }
+        this.loop = loop;
+        this.replica = replica;
+        this.connection = connection;
+        this.linkId = linkId;
+        this.subscriptions = subscriptions;
+        this.inputReceiver = new InputReceiver(replica, sequencer);
+        this.reportSender = new ReportSender(loop, replica, connection);
+        this.wakeUpTimer = loop.createTimer(() -> {});
+    }
+
+    /** Returns whether the gateway has sent orders recently, and so needs a share of the partition's capacity. */
+    boolean isActive(long nowNs) {
+        return nowNs < activeUntilNs;
+    }
+
+    boolean hasSubscriptions() {
+        return !subscribedSessions.isEmpty();
+    }
+
+    void onFrame(Frame frame) {
+        switch (frame.getType()) {
+            case OrderInputDecoder.TEMPLATE_ID -> {
+                activeUntilNs = loop.getNowNs() + ACTIVITY_TIMEOUT_NS;
+                inputReceiver.onOrderInput(frame);
+            }
+            case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
+            case OpenLinkDecoder.TEMPLATE_ID -> {
+                inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
+                acknowledgedSequence = -1;
+                acknowledgedPosition = -1;
+            }
+            case SubscribeReportsDecoder.TEMPLATE_ID -> subscribe(frame.decode(new SubscribeReportsDecoder()));
+            case UnsubscribeReportsDecoder.TEMPLATE_ID ->
+                unsubscribe(frame.decode(new UnsubscribeReportsDecoder()).session());
+            default -> throw frame.createUnexpectedTypeException();
+        }
+    }
+
+    int doWork(long nowNs, int creditPerMs) {
+        int workCount = reportSender.doWork();
+        if (acknowledgedPosition != replica.getAppliedPosition()) {
+            acknowledge(nowNs, creditPerMs);
+        }
+        return workCount;
+    }
+
+    void unsubscribeAll() {
+        subscribedSessions.forEachInt(session -> subscriptions.remove(session, reportSender));
+        subscribedSessions.clear();
+    }
+
+    private void subscribe(SubscribeReportsDecoder request) {
+        int session = request.session();
+        if (session < 1 || session > MarketRules.MAX_SESSION || request.nextReportSequence() < 1) {
+            throw new ProtocolException(
+                    "cannot subscribe to report " + request.nextReportSequence() + " of session " + session);
+        }
+        if (replica.getServingRole() != ReplicaRole.RECOVERING) {
+            if (subscribedSessions.add(session)) {
+                subscriptions.add(session, reportSender);
+            }
+            reportSender.requestReplay(session, request.nextReportSequence());
+        }
+    }
+
+    private void unsubscribe(int session) {
+        if (subscribedSessions.remove(session)) {
+            subscriptions.remove(session, reportSender);
+        }
+    }
+
+    private void acknowledge(long nowNs, int creditPerMs) {
+        if (connection.isWriteBlocked() || (!hasSubscriptions() && replica.getServingRole() != ReplicaRole.PRIMARY)) {
+            return;
+        }
+        long linkSequence = replica.getStateMachine().getLinkSequence(linkId);
+        if (connection.getPendingBytes() > 0 || (linkSequence != acknowledgedSequence && nowNs >= nextAckNs)) {
+            connection
+                    .append(ackEncoder)
+                    .linkSequence(linkSequence)
+                    .appliedEpoch(replica.getAppliedEpoch())
+                    .appliedPosition(replica.getAppliedPosition())
+                    .creditPerMs(creditPerMs);
+            acknowledgedSequence = linkSequence;
+            nextAckNs = nowNs + ACK_INTERVAL_NS;
+        }
+        if (linkSequence == acknowledgedSequence) {
+            acknowledgedPosition = replica.getAppliedPosition();
+        } else {
+            wakeUpTimer.schedule(nextAckNs - nowNs);
+        }
+    }
+}

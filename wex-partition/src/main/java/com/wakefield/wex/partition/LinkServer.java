@@ -1,0 +1,132 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
+import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the gateways and publishers that connect to a replica. A connection's first message says which it is. */
+final class LinkServer implements Acceptor {
+    /** The input rate that credit is sized for. Credit returns only as inputs are matched, so this bounds queueing. */
+    private static final int CAPACITY_PER_MS = 4_000;
+
+    private final EventLoop loop;
+    private final ClusterConfig config;
+    private final int partition;
+    private final Replica<PartitionState> replica;
+    private final Sequencer sequencer;
+    private final ReportSubscriptions subscriptions = new ReportSubscriptions();
+    private final List<Connection> connections = new ArrayList<>();
+    private final List<GatewayLink> gatewayLinks = new ArrayList<>();
+    private final List<JournalStream> journalStreams = new ArrayList<>();
+    private int activeLinkCount;
+    private long deliveredPosition;
+
+    LinkServer(
+            EventLoop loop, ClusterConfig config, int partition, Replica<PartitionState> replica, Sequencer sequencer) {
+        this.loop = loop;
+        this.config = config;
+        this.partition = partition;
+        this.replica = replica;
+        this.sequencer = sequencer;
+    }
+
+    /** Returns the journal position up to which reports may have been sent. */
+    long getDeliveredPosition() {
+        return deliveredPosition;
+    }
+
+    void onServingRoleChange() {
+        replica.getStateMachine().setListener(subscriptions);
+        if (replica.getServingRole() == ReplicaRole.RECOVERING) {
+            gatewayLinks.forEach(GatewayLink::unsubscribeAll);
+        }
+        connections.forEach(this::sendStatus);
+    }
+
+    int doWork(long nowNs) {
+        if (replica.getServingRole() == ReplicaRole.RECOVERING) {
+            return 0;
+        }
+        int workCount = 0;
+        int creditPerMs = Math.max(1, CAPACITY_PER_MS / Math.max(1, activeLinkCount));
+        activeLinkCount = 0;
+        for (int index = 0; index < gatewayLinks.size(); index++) {
+            GatewayLink link = gatewayLinks.get(index);
+            workCount += link.doWork(nowNs, creditPerMs);
+            activeLinkCount += link.isActive(nowNs) ? 1 : 0;
+            if (link.hasSubscriptions()) {
+                deliveredPosition = replica.getAppliedPosition();
+            }
+        }
+        for (int index = 0; index < journalStreams.size(); index++) {
+            workCount += journalStreams.get(index).doWork();
+        }
+        return workCount;
+    }
+
+    @Override
+    public String findPassword(String username) {
+        return config.clusterSecret();
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection, String username) {
+        connections.add(connection);
+        sendStatus(connection);
+        return new LinkHandler();
+    }
+
+    private void sendStatus(Connection connection) {
+        connection
+                .append(new ReplicaStatusEncoder())
+                .epoch(replica.getServingEpoch())
+                .tradingDay(config.tradingDay())
+                .partition(partition)
+                .role(replica.getServingRole());
+    }
+
+    private final class LinkHandler implements ConnectionHandler {
+        private @Nullable GatewayLink gatewayLink;
+        private @Nullable JournalStream journalStream;
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            if (gatewayLink != null) {
+                gatewayLink.onFrame(frame);
+            } else if (journalStream == null && frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
+                long linkId = frame.decode(new OpenLinkDecoder()).linkId();
+                gatewayLink = new GatewayLink(loop, replica, connection, linkId, sequencer, subscriptions);
+                gatewayLinks.add(gatewayLink);
+                gatewayLink.onFrame(frame);
+            } else if (journalStream == null && frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
+                journalStream =
+                        new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
+                journalStreams.add(journalStream);
+            } else {
+                throw frame.createUnexpectedTypeException();
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {
+            connections.remove(connection);
+            journalStreams.remove(journalStream);
+            if (gatewayLink != null) {
+                gatewayLink.unsubscribeAll();
+                gatewayLinks.remove(gatewayLink);
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package com.wakefield.wex.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.replication.StateMachine;
+import com.wakefield.wex.replication.log.FormatVersions;
+import com.wakefield.wex.replication.log.OutputAppender;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
+final class PartitionState implements StateMachine {
+    private static final int SNAPSHOT_VERSION = 1;
+    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
+    /** Receives results as entries are applied. */
+    interface Listener extends ReportListener {
+        /** A login of {@code session} has been accepted or refused. */
+        void onLogin(int session);
+    }
+
+    private final MatchingEngine engine = new MatchingEngine(this::onReport);
+    private final Int2ObjectHashMap<SessionReports> reportsBySession = new Int2ObjectHashMap<>();
+    private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
+    private final InputHandler inputHandler = this::onInput;
+    private final Frame inputFrame = new Frame();
+    private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
+    private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
+    private final CRC32C entryCrc = new CRC32C();
+    private @Nullable OutputAppender output;
+    private @Nullable Listener listener;
+    private long stateHash;
+
+    MatchingEngine getEngine() {
+        return engine;
+    }
+
+    void setListener(@Nullable Listener listener) {
+        this.listener = listener;
+    }
+
+    SessionReports getReports(int session) {
+        return reportsBySession.computeIfAbsent(session, key -> new SessionReports());
+    }
+
+    /** Returns the sequence number of the last applied input of a gateway link, or 0. */
+    long getLinkSequence(long linkId) {
+        return sequencesByLinkId.getOrDefault(linkId, 0);
+    }
+
+    @Override
+    public void apply(LogRecord entry, OutputAppender entryOutput) {
+        output = entryOutput;
+        entryCrc.reset();
+        entry.forEachInput(inputFrame, inputHandler);
+        stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
+    }
+
+    @Override
+    public long getStateHash() {
+        return stateHash;
+    }
+
+    @Override
+    public void writeSnapshot(DataOutput snapshot) throws IOException {
+        snapshot.writeInt(SNAPSHOT_VERSION);
+        snapshot.writeLong(stateHash);
+        snapshot.writeInt(sequencesByLinkId.size());
+        for (Map.Entry<Long, Long> link : sequencesByLinkId.entrySet()) {
+            snapshot.writeLong(link.getKey());
+            snapshot.writeLong(link.getValue());
+        }
+        snapshot.writeInt(reportsBySession.size());
+        for (Map.Entry<Integer, SessionReports> session : reportsBySession.entrySet()) {
+            snapshot.writeInt(session.getKey());
+            session.getValue().writeTo(snapshot);
+        }
+        engine.writeSnapshot(snapshot);
+    }
+
+    @Override
+    public void readSnapshot(DataInput snapshot) throws IOException {
+        FormatVersions.check("the partition snapshot", snapshot.readInt(), SNAPSHOT_VERSION);
+        stateHash = snapshot.readLong();
+        for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
+            sequencesByLinkId.put(snapshot.readLong(), snapshot.readLong());
+        }
+        for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
+            getReports(snapshot.readInt()).readFrom(snapshot);
+        }
+        engine.readSnapshot(snapshot);
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+
+    private void onInput(long timestampNs, Frame input) {
+        if (input.getType() == LinkProgressInputDecoder.TEMPLATE_ID) {
+            input.decode(progressDecoder);
+            sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
+            return;
+        }
+        engine.onInput(timestampNs, input);
+        if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
+            listener.onLogin(input.decode(loginDecoder).session());
+        }
+    }
+
+    private void onReport(ReportDecoder report) {
+        getReports(report.session()).add(report, requireNonNull(output), entryCrc);
+        if (listener != null) {
+            listener.onReport(report);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.ReplicaListener;
+import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import java.util.List;
+
+/**
+ * One replica of a partition: it sequences gateways' inputs when primary, matches saved inputs, and serves the results.
+ */
+public final class ReplicaNode implements Node {
+    private final ClusterConfig config;
+    private final int partition;
+    private final Replica<PartitionState> replica;
+    private final Sequencer sequencer;
+    private final LinkServer linkServer;
+
+    public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
+        this(loop, disk, config, node, LogSizes.DEFAULTS);
+    }
+
+    public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes) {
+        this.config = config;
+        this.partition = node.partition();
+        this.replica =
+                new Replica<>(loop, disk, createOptions(config, node, logSizes), PartitionState::new, new Listener());
+        this.sequencer = new Sequencer(replica, config, partition);
+        this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
+        loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
+        loop.addAgent(this::doWork);
+    }
+
+    /** Returns the replica, for reading its state. */
+    public Replica<?> getReplica() {
+        return replica;
+    }
+
+    @Override
+    public Role getRole() {
+        return switch (replica.getRole()) {
+            case PRIMARY -> Role.PRIMARY;
+            case BACKUP -> Role.BACKUP;
+            default -> Role.RECOVERING;
+        };
+    }
+
+    @Override
+    public boolean isReady() {
+        return replica.getServingRole() != ReplicaRole.RECOVERING && replica.hasCompleteHistory();
+    }
+
+    @Override
+    public void close() {
+        replica.close();
+    }
+
+    private static ReplicaOptions createOptions(ClusterConfig config, NodeConfig node, LogSizes logSizes) {
+        List<NodeConfig> replicas = config.getReplicas(node.partition());
+        return new ReplicaOptions(
+                "partition-" + node.partition(),
+                replicas.stream()
+                        .map(replica -> replica.getEndpoint(Service.REPLICATION))
+                        .toList(),
+                replicas.stream().map(NodeConfig::name).toList().indexOf(node.name()),
+                replicas.stream().map(NodeConfig::generation).toList(),
+                config.clusterSecret(),
+                config.settings().syncBeforeAck(),
+                config.settings().snapshotIntervalBytes(),
+                logSizes);
+    }
+
+    private int doWork(long nowNs) {
+        sequencer.finishEntry();
+        return replica.doWork(nowNs) + linkServer.doWork(nowNs);
+    }
+
+    private void checkJournalIdentity() {
+        MatchingEngine engine = replica.getStateMachine().getEngine();
+        if (engine.getTradingDay() != 0
+                && (engine.getTradingDay() != config.tradingDay() || engine.getPartition() != partition)) {
+            throw new IllegalStateException("the journal belongs to partition " + engine.getPartition()
+                    + " on trading day " + engine.getTradingDay() + ", but the cluster file says partition " + partition
+                    + " on " + config.tradingDay());
+        }
+    }
+
+    private final class Listener implements ReplicaListener {
+        @Override
+        public void onServingRoleChange() {
+            checkJournalIdentity();
+            if (replica.getServingRole() == ReplicaRole.PRIMARY) {
+                sequencer.start();
+            }
+            linkServer.onServingRoleChange();
+        }
+
+        @Override
+        public boolean hasDeliveredResultsAfter(long position) {
+            return linkServer.getDeliveredPosition() > position;
+        }
+    }
+}

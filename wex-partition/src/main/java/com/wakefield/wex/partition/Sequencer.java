@@ -1,0 +1,143 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
+import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
+import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
+import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.replication.Replica;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what the primary journals: reference data, mass cancel steps, and each gateway input exactly once.
+ *
+ * <p>A run of inputs from one gateway is followed, in the same entry, by the sequence number of its last input. After a
+ * failover or a broken link, a gateway simply resends all that is unacknowledged, and this class skips what the journal
+ * already has.
+ */
+final class Sequencer {
+    private static final int PROGRESS_LENGTH = Frame.HEADER_LENGTH + LinkProgressInputEncoder.BLOCK_LENGTH;
+
+    /** Bounds how long mass cancels can delay other inputs in each replication round trip. */
+    private static final int MASS_CANCEL_STEPS_PER_ENTRY = 4;
+
+    private final Replica<PartitionState> replica;
+    private final ClusterConfig config;
+    private final int partition;
+    private final Long2ObjectHashMap<LinkProgress> progressByLinkId = new Long2ObjectHashMap<>();
+    private final LinkProgressInputEncoder progressEncoder = new LinkProgressInputEncoder();
+    private final UnsafeBuffer progressInput = Frame.allocate(progressEncoder);
+    private final UnsafeBuffer continueInput = Frame.allocate(new ContinueInputEncoder());
+    private @Nullable LinkProgress openRun;
+    private long continuePosition;
+
+    /** The last journaled input of one gateway process, whether or not it is saved yet. */
+    static final class LinkProgress {
+        private final long linkId;
+        private long linkSequence;
+
+        private LinkProgress(long linkId, long linkSequence) {
+            this.linkId = linkId;
+            this.linkSequence = linkSequence;
+        }
+    }
+
+    Sequencer(Replica<PartitionState> replica, ClusterConfig config, int partition) {
+        this.replica = replica;
+        this.config = config;
+        this.partition = partition;
+    }
+
+    /** Call this on becoming the serving primary, when every entry is applied. Journals any missing reference data. */
+    void start() {
+        progressByLinkId.clear();
+        openRun = null;
+        continuePosition = 0;
+        MatchingEngine engine = replica.getStateMachine().getEngine();
+        if (engine.getTradingDay() == 0) {
+            StartDayInputEncoder startDay = new StartDayInputEncoder();
+            UnsafeBuffer input = Frame.allocate(startDay);
+            startDay.tradingDay(config.tradingDay())
+                    .maxOpenOrdersPerSession(config.settings().maxOpenOrdersPerSession())
+                    .rulesVersion(MarketRules.VERSION)
+                    .partition(partition);
+            appendOwnInput(input);
+        }
+        ListSymbolInputEncoder listSymbol = new ListSymbolInputEncoder();
+        UnsafeBuffer input = Frame.allocate(listSymbol);
+        for (Listing listing : config.listings()) {
+            long symbol = Symbols.encode(listing.symbol());
+            if (listing.partition() == partition && engine.findBook(symbol) == null) {
+                listSymbol.symbol(symbol).referencePrice(listing.referencePrice());
+                appendOwnInput(input);
+            }
+        }
+    }
+
+    /** Returns the progress of a link. It is valid in the current epoch. */
+    LinkProgress getProgress(long linkId) {
+        return progressByLinkId.computeIfAbsent(
+                linkId, key -> new LinkProgress(key, replica.getStateMachine().getLinkSequence(key)));
+    }
+
+    /** Journals input number {@code linkSequence} of a link, unless the journal already has it. */
+    void appendLinkInput(LinkProgress link, long linkSequence, Frame input) {
+        if (linkSequence <= link.linkSequence) {
+            return;
+        }
+        if (linkSequence != link.linkSequence + 1) {
+            throw new ProtocolException("linkSequence is " + linkSequence + ", expected " + (link.linkSequence + 1));
+        }
+        if (link != openRun) {
+            closeRun();
+        }
+        reserve(input.getLength());
+        replica.appendInput(input.getBuffer(), input.getOffset(), input.getLength());
+        link.linkSequence = linkSequence;
+        openRun = link;
+    }
+
+    /** Completes the open entry. Call this before the replica seals it. */
+    void finishEntry() {
+        if (!replica.canAppend(replica.getServingEpoch())) {
+            return;
+        }
+        closeRun();
+        if (replica.getAppliedPosition() > continuePosition
+                && replica.getStateMachine().getEngine().hasUnfinishedMassCancel()) {
+            for (int step = 0; step < MASS_CANCEL_STEPS_PER_ENTRY; step++) {
+                appendOwnInput(continueInput);
+            }
+            continuePosition = replica.getEndPosition();
+        }
+    }
+
+    private void appendOwnInput(DirectBuffer input) {
+        reserve(input.capacity());
+        replica.appendInput(input, 0, input.capacity());
+    }
+
+    private void reserve(int length) {
+        if (replica.getRemainingEntryLength() < length + PROGRESS_LENGTH) {
+            closeRun();
+            replica.sealEntry();
+        }
+    }
+
+    private void closeRun() {
+        if (openRun != null) {
+            progressEncoder.linkId(openRun.linkId).linkSequence(openRun.linkSequence);
+            replica.appendInput(progressInput, 0, PROGRESS_LENGTH);
+            openRun = null;
+        }
+    }
+}
