@@ -167,12 +167,15 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         RequestDecoder request = input.request();
         Action action = request.action();
         reports.beginAnswer(request.requestId(), input.queuedUs());
-        if (action != Action.CANCEL) {
-            if (request.orderId() <= session.highestOrderId || Booleans.decode(input.knownDuplicate())) {
+        long orderId = request.orderId();
+        if (action != Action.CANCEL || orderId != 0) {
+            if (orderId <= session.highestOrderId || Booleans.decode(input.knownDuplicate())) {
                 reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
                 return;
             }
-            session.highestOrderId = request.orderId();
+            if (action != Action.CANCEL) {
+                session.highestOrderId = orderId;
+            }
         }
         OrderBook book = state.findBook(request.symbol());
         if (request.symbol() == Symbols.ALL && action == Action.MASS_CANCEL) {
