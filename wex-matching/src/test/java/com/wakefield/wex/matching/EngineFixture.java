@@ -1,0 +1,156 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** An engine with two symbols and two sessions, whose reports and book changes are recorded as text. */
+abstract class EngineFixture {
+    static final long ACME = Symbols.encode("ACME");
+    static final long BOLT = Symbols.encode("BOLT");
+    static final int BUYER = 1;
+    static final int SELLER = 2;
+    static final int MAX_OPEN_ORDERS = 20_000;
+
+    final List<String> bookChanges = new ArrayList<>();
+    private final List<String> reports = new ArrayList<>();
+    final MatchingEngine engine = new MatchingEngine(report -> reports.add(describeReport(report)));
+    final InputWriter inputs = new InputWriter(engine);
+
+    @BeforeEach
+    void openMarket() {
+        engine.setBookListener(new BookChangeRecorder());
+        inputs.startDay(MarketRules.VERSION, MAX_OPEN_ORDERS);
+        inputs.listSymbol(ACME);
+        inputs.listSymbol(BOLT);
+        inputs.logIn(BUYER, 1);
+        inputs.logIn(SELLER, 1);
+    }
+
+    @AfterEach
+    void closeEngine() {
+        engine.close();
+    }
+
+    List<String> enterBuy(long orderId, int quantity, String price) {
+        return enterOrder(ACME, Side.BUY, orderId, quantity, price, TimeInForce.DAY);
+    }
+
+    List<String> enterSell(long orderId, int quantity, String price) {
+        return enterOrder(ACME, Side.SELL, orderId, quantity, price, TimeInForce.DAY);
+    }
+
+    List<String> enterOrder(long symbol, Side side, long orderId, int quantity, String price, TimeInForce timeInForce) {
+        return sendRequest(
+                side == Side.BUY ? BUYER : SELLER,
+                Action.ENTER,
+                symbol,
+                request -> request.orderId(orderId)
+                        .side(side)
+                        .quantity(quantity)
+                        .price(Prices.parse(price))
+                        .timeInForce(timeInForce));
+    }
+
+    List<String> replaceBuy(long firstOrderId, long orderId, int quantity, String price) {
+        return sendRequest(
+                BUYER,
+                Action.REPLACE,
+                ACME,
+                request -> request.firstOrderId(firstOrderId)
+                        .orderId(orderId)
+                        .quantity(quantity)
+                        .price(Prices.parse(price)));
+    }
+
+    List<String> cancelBuy(long firstOrderId, int quantity) {
+        return sendRequest(
+                BUYER,
+                Action.CANCEL,
+                ACME,
+                request -> request.firstOrderId(firstOrderId).quantity(quantity));
+    }
+
+    List<String> massCancelBuys(long orderId, long symbol) {
+        return sendRequest(BUYER, Action.MASS_CANCEL, symbol, request -> request.orderId(orderId));
+    }
+
+    List<String> continueMassCancel() {
+        return collectReports(inputs::continueMassCancel);
+    }
+
+    List<String> sendRequest(int session, Action action, long symbol, Consumer<RequestEncoder> fields) {
+        return collectReports(() -> inputs.sendRequest(session, action, symbol, fields));
+    }
+
+    List<String> getLevels(Side side) {
+        List<String> levels = new ArrayList<>();
+        engine.findBook(ACME)
+                .forEachLevel(
+                        side,
+                        Integer.MAX_VALUE,
+                        (index, price, quantity, orderCount) ->
+                                levels.add(describeTerms(quantity, price) + " orders=" + orderCount));
+        return levels;
+    }
+
+    private List<String> collectReports(Runnable action) {
+        reports.clear();
+        action.run();
+        return List.copyOf(reports);
+    }
+
+    private static String describeReport(ReportDecoder report) {
+        String details = switch (report.reportType()) {
+            case ACCEPTED, REPLACED, CANCELED, FILLED ->
+                " " + describeTerms(report.quantity(), report.price()) + " leaves=" + report.leavesQuantity();
+            case MASS_CANCELED -> " count=" + report.quantity();
+            default -> "";
+        };
+        return report.reportType() + " #" + report.orderId() + details
+                + (report.reason() == Reason.NONE ? "" : " " + report.reason());
+    }
+
+    private static String describeTerms(long quantity, int price) {
+        return quantity + "@" + Prices.format(price);
+    }
+
+    private final class BookChangeRecorder implements BookListener {
+        @Override
+        public void onOrderAdded(OrderBook book, long exchangeOrderId, Side side, int price, int quantity) {
+            bookChanges.add("added " + exchangeOrderId + " " + side + " " + describeTerms(quantity, price));
+        }
+
+        @Override
+        public void onOrderExecuted(OrderBook book, long exchangeOrderId, int price, int quantity, long matchId) {
+            bookChanges.add("executed " + exchangeOrderId + " " + describeTerms(quantity, price) + " match=" + matchId);
+        }
+
+        @Override
+        public void onOrderReduced(OrderBook book, long exchangeOrderId, int canceledQuantity) {
+            bookChanges.add("reduced " + exchangeOrderId + " by " + canceledQuantity);
+        }
+
+        @Override
+        public void onOrderDeleted(OrderBook book, long exchangeOrderId) {
+            bookChanges.add("deleted " + exchangeOrderId);
+        }
+
+        @Override
+        public void onOrderReplaced(OrderBook book, long previousId, long exchangeOrderId, int price, int quantity) {
+            bookChanges.add(
+                    "replaced " + previousId + " with " + exchangeOrderId + " " + describeTerms(quantity, price));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package com.wakefield.wex.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EngineLifecycleTest extends EngineFixture {
+    @Test
+    void shouldRefuseAJournalOfAnotherRulesVersion() {
+        assertThatThrownBy(() -> inputs.startDay(99, 1)).hasMessageContaining("rulesVersion 99");
+    }
+
+    @Test
+    void shouldRefuseAnUnknownInputType() {
+        assertThatThrownBy(() -> inputs.send(new ReportEncoder(), report -> {})).isInstanceOf(ProtocolException.class);
+    }
+
+    @Test
+    void shouldRefuseASnapshotOfAnotherFormatVersion() throws IOException {
+        byte[] snapshot = Snapshots.write(engine);
+        ByteBuffer.wrap(snapshot).putInt(99);
+
+        assertThatThrownBy(() -> restoreSnapshot(snapshot)).hasMessageContaining("format version 99");
+    }
+
+    @Test
+    void shouldRefuseEveryTruncatedSnapshot() throws IOException {
+        enterBuy(1, 100, "10.00");
+        byte[] snapshot = Snapshots.write(engine);
+
+        for (int length = 0; length < snapshot.length; length++) {
+            byte[] truncated = Arrays.copyOf(snapshot, length);
+            assertThatThrownBy(() -> restoreSnapshot(truncated)).isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void shouldRefuseToRestoreOverExistingState() {
+        assertThatThrownBy(() -> Snapshots.read(engine, Snapshots.write(engine)))
+                .isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void shouldReuseTheMemoryOfClosedOrdersAtOtherPrices() {
+        enterAndSweepOrders(0);
+        long expectedBytes = engine.getNativeMemoryBytes();
+
+        IntStream.range(1, 10).forEach(this::enterAndSweepOrders);
+
+        assertThat(engine.getNativeMemoryBytes()).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void shouldNotGrowWithinItsReservedCapacity() {
+        engine.reserveCapacity(MAX_OPEN_ORDERS);
+        long expectedBytes = engine.getNativeMemoryBytes();
+
+        enterAndSweepOrders(0);
+
+        assertThat(engine.getNativeMemoryBytes()).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void shouldNotTouchFreedMemoryAfterClosing() {
+        enterBuy(1, 100, "10.00");
+
+        engine.close();
+
+        assertThat(engine.getNativeMemoryBytes()).isZero();
+        assertThat(getLevels(Side.BUY)).isEmpty();
+        assertThatThrownBy(() -> cancelBuy(1, 0)).hasMessageContaining("closed");
+        assertThatThrownBy(() -> Snapshots.write(engine)).hasMessageContaining("closed");
+    }
+
+    private void enterAndSweepOrders(int round) {
+        int orderCount = 5_000;
+        IntStream.rangeClosed(round * orderCount + 1, (round + 1) * orderCount)
+                .forEach(orderId -> enterBuy(orderId, 1, Integer.toString(orderId)));
+        enterSell(round + 1, orderCount, "1.00");
+    }
+
+    private static void restoreSnapshot(byte[] snapshot) throws IOException {
+        try (MatchingEngine restored = new MatchingEngine(report -> {})) {
+            Snapshots.read(restored, snapshot);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
+import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Encodes journal inputs and passes each to a handler. */
+final class InputWriter {
+    static final int TRADING_DAY = 20_270_108;
+    static final int PARTITION = 7;
+
+    private final InputHandler handler;
+    private long inputCount;
+
+    InputWriter(InputHandler handler) {
+        this.handler = handler;
+    }
+
+    void startDay(int rulesVersion, int maxOpenOrdersPerSession) {
+        send(
+                new StartDayInputEncoder(),
+                input -> input.tradingDay(TRADING_DAY)
+                        .partition(PARTITION)
+                        .rulesVersion(rulesVersion)
+                        .maxOpenOrdersPerSession(maxOpenOrdersPerSession));
+    }
+
+    void listSymbol(long symbol) {
+        send(new ListSymbolInputEncoder(), input -> input.symbol(symbol).referencePrice(Prices.parse("10")));
+    }
+
+    void logIn(int session, int loginNumber) {
+        send(
+                new LoginInputEncoder(),
+                input -> input.session(session).loginNumber(loginNumber).loginToken(inputCount));
+    }
+
+    void continueMassCancel() {
+        send(new ContinueInputEncoder(), input -> {});
+    }
+
+    /** Sends a request with login number 1, after {@code fields} has set the rest. */
+    void sendRequest(int session, Action action, long symbol, Consumer<RequestEncoder> fields) {
+        send(
+                new OrderInputEncoder(),
+                input -> fields.accept(input.session(session)
+                        .loginNumber(1)
+                        .request()
+                        .requestId(inputCount)
+                        .action(action)
+                        .symbol(symbol)));
+    }
+
+    <T extends MessageEncoderFlyweight> void send(T encoder, Consumer<T> fields) {
+        UnsafeBuffer buffer = Frame.allocate(encoder);
+        fields.accept(encoder);
+        handler.onInput(++inputCount, new Frame().wrap(buffer, 0));
+    }
+}

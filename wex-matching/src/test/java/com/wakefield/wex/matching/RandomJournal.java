@@ -1,0 +1,170 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderType;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Writes a seeded journal. The seed also chooses the book's shape and how often a field is invalid. */
+final class RandomJournal {
+    private static final int[] SESSIONS = {1, 2, 700, MarketRules.MAX_SESSION};
+    private static final int[] BOUNDARY_VALUES = {
+        Integer.MIN_VALUE,
+        -1,
+        0,
+        1,
+        9_999,
+        10_000,
+        10_001,
+        MarketRules.MAX_QUANTITY,
+        MarketRules.MAX_QUANTITY + 1,
+        Prices.MAX_PRICE,
+        Prices.MAX_PRICE + 100,
+        Integer.MAX_VALUE
+    };
+
+    private final SplittableRandom random;
+    private final InputWriter inputs;
+    private final int sessionCount;
+    private final int symbolCount;
+    private final int middlePrice;
+    private final int priceRange;
+    private final int invalidFieldInterval;
+    private final int massCancelInterval;
+    private final int crossingInterval;
+    private final long orderIdStride;
+    private final Map<Integer, Integer> loginNumbers = new HashMap<>();
+    private final List<Target> targets = new ArrayList<>();
+    private long orderId;
+
+    RandomJournal(SplittableRandom random, InputHandler handler) {
+        this.random = random;
+        inputs = new InputWriter(handler);
+        sessionCount = chooseValue(1, 2, SESSIONS.length);
+        symbolCount = chooseValue(1, 2, 9);
+        middlePrice = chooseValue(100, 10_000, 500_000, 1_000_000_000, Prices.MAX_PRICE);
+        priceRange = chooseValue(300, 30_000, 1_000_000_000);
+        invalidFieldInterval = chooseValue(15, 500);
+        massCancelInterval = chooseValue(50, 1_500);
+        crossingInterval = chooseValue(2, 30);
+        orderIdStride = 1L << chooseValue(0, 4, 32, 48);
+        inputs.startDay(MarketRules.VERSION, chooseValue(20, 1_000_000, 1_000_000));
+        inputs.listSymbol(chooseSymbol());
+        logIn();
+    }
+
+    void writeInput() {
+        if (occursOnceIn(100)) {
+            logIn();
+        } else if (occursOnceIn(50)) {
+            inputs.listSymbol(chooseSymbol());
+        } else if (occursOnceIn(100)) {
+            inputs.continueMassCancel();
+        } else if (occursOnceIn(100)) {
+            inputs.send(new LinkProgressInputEncoder(), input -> input.linkId(random.nextLong()));
+        } else {
+            inputs.send(new OrderInputEncoder(), this::encodeOrderInput);
+        }
+    }
+
+    private void logIn() {
+        int session = chooseSession();
+        int loginNumber = Math.max(1, loginNumbers.getOrDefault(session, 0) + random.nextInt(-1, 3));
+        loginNumbers.merge(session, loginNumber, Math::max);
+        inputs.logIn(session, loginNumber);
+    }
+
+    private void encodeOrderInput(OrderInputEncoder input) {
+        orderId += orderIdStride;
+        Action action = chooseAction();
+        Target target = new Target(chooseSession(), chooseSymbol(), orderId, occursOnceIn(2) ? Side.BUY : Side.SELL);
+        if (action == Action.ENTER) {
+            targets.add(target);
+        } else if (!targets.isEmpty()) {
+            target = targets.get(targets.size() - 1 - random.nextInt(Math.min(targets.size(), chooseValue(5, 5_000))));
+        }
+        input.session(isFieldInvalid() ? chooseSession() : target.session())
+                .loginNumber(
+                        loginNumbers.getOrDefault(target.session(), 0) + (isFieldInvalid() ? chooseValue(-1, 1) : 0))
+                .queuedUs(random.nextInt(5_000))
+                .knownDuplicate(Booleans.encode(action != Action.CANCEL && isFieldInvalid()));
+        encodeRequest(input.request().action(action), action, target);
+    }
+
+    private void encodeRequest(RequestEncoder request, Action action, Target target) {
+        boolean isCancel = action == Action.CANCEL;
+        long symbol = action == Action.MASS_CANCEL && occursOnceIn(2) ? Symbols.ALL : target.symbol();
+        long validOrderId = isCancel && !occursOnceIn(20) ? 0 : orderId;
+        boolean isMarket = occursOnceIn(40);
+        request.requestId(random.nextLong())
+                .orderId(isFieldInvalid() ? random.nextLong(-2, orderId) : validOrderId)
+                .firstOrderId(isFieldInvalid() ? random.nextLong() : target.firstOrderId())
+                .symbol(isFieldInvalid() ? random.nextInt(symbolCount + 2) : symbol)
+                .side(target.side())
+                .orderType(isMarket ? OrderType.MARKET : OrderType.LIMIT)
+                .timeInForce(occursOnceIn(6) ? TimeInForce.get((short) chooseValue(1, 2)) : TimeInForce.DAY)
+                .price(corruptValue(isMarket ? 0 : choosePrice(target.side())))
+                .quantity(corruptValue(isCancel && occursOnceIn(2) ? 0 : chooseValue(1, 50, 100, 100, 250, 1_000)));
+        if (isFieldInvalid()) {
+            int fieldOffset = random.nextInt(RequestEncoder.sideEncodingOffset(), RequestEncoder.ENCODED_LENGTH);
+            request.buffer().putByte(request.offset() + fieldOffset, (byte) chooseValue(0, 2, 3, 128, 254, 255));
+        }
+    }
+
+    private Action chooseAction() {
+        if (occursOnceIn(massCancelInterval)) {
+            return Action.MASS_CANCEL;
+        }
+        return switch (random.nextInt(5)) {
+            case 0 -> Action.CANCEL;
+            case 1 -> Action.REPLACE;
+            default -> Action.ENTER;
+        };
+    }
+
+    private int choosePrice(Side side) {
+        long distance = random.nextInt(priceRange);
+        boolean isBelowMiddle = (side == Side.BUY) != occursOnceIn(crossingInterval);
+        int price = (int) Math.max(1, Math.min(Prices.MAX_PRICE, middlePrice + (isBelowMiddle ? -distance : distance)));
+        return price - price % Prices.getTickSize(price);
+    }
+
+    private int chooseSession() {
+        return SESSIONS[random.nextInt(sessionCount)];
+    }
+
+    private long chooseSymbol() {
+        return 1 + random.nextInt(symbolCount);
+    }
+
+    private int corruptValue(int value) {
+        return isFieldInvalid() ? chooseValue(BOUNDARY_VALUES) : value;
+    }
+
+    private boolean isFieldInvalid() {
+        return occursOnceIn(invalidFieldInterval);
+    }
+
+    private boolean occursOnceIn(int interval) {
+        return random.nextInt(interval) == 0;
+    }
+
+    private int chooseValue(int... values) {
+        return values[random.nextInt(values.length)];
+    }
+
+    private record Target(int session, long symbol, long firstOrderId, Side side) {}
+}

@@ -1,0 +1,122 @@
+package com.wakefield.wex.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.checker.reference.ReferenceExchange;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.Side;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.agrona.concurrent.UnsafeBuffer;
+
+class ReferenceEquivalenceTest {
+    private static final int INPUT_COUNT = 10_000;
+
+    @Property(tries = 150, seed = "20270108", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceAcrossSnapshots(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        try (Comparison comparison = new Comparison()) {
+            RandomJournal journal = new RandomJournal(random, comparison);
+            for (int index = 0; index < INPUT_COUNT; index++) {
+                journal.writeInput();
+                if (random.nextInt(comparison.engine.hasUnfinishedMassCancel() ? 50 : 2_000) == 0) {
+                    comparison.restoreFromSnapshot();
+                    comparison.compareBooks();
+                }
+            }
+            comparison.compareBooks();
+        }
+    }
+
+    /** Applies each input to the reference, to an engine, and to an engine that is restored from its own snapshots. */
+    private static final class Comparison implements InputHandler, AutoCloseable {
+        private final List<ReportCopy> expectedReports = new ArrayList<>();
+        private final List<ReportCopy> engineReports = new ArrayList<>();
+        private final List<ReportCopy> restoredReports = new ArrayList<>();
+        private final ReferenceExchange reference = new ReferenceExchange(createRecorder(expectedReports));
+        private final MatchingEngine engine = new MatchingEngine(createRecorder(engineReports));
+        private final BookMirror mirror = new BookMirror();
+        private MatchingEngine restored = new MatchingEngine(createRecorder(restoredReports));
+
+        Comparison() {
+            engine.setBookListener(mirror);
+        }
+
+        @Override
+        public void onInput(long timestampNs, Frame input) {
+            reference.onInput(timestampNs, input);
+            engine.onInput(timestampNs, input);
+            restored.onInput(timestampNs, input);
+            assertThat(engineReports).isEqualTo(expectedReports).isEqualTo(restoredReports);
+            List.of(expectedReports, engineReports, restoredReports).forEach(List::clear);
+        }
+
+        void restoreFromSnapshot() throws IOException {
+            byte[] snapshot = Snapshots.write(restored);
+            assertThat(snapshot).isEqualTo(Snapshots.write(engine));
+            restored.close();
+            restored = new MatchingEngine(createRecorder(restoredReports));
+            Snapshots.read(restored, snapshot);
+            assertThat(restored.getTradingDay()).isEqualTo(InputWriter.TRADING_DAY);
+            assertThat(restored.getLoginToken(1)).isEqualTo(engine.getLoginToken(1));
+        }
+
+        void compareBooks() {
+            for (OrderBook book : restored.getBooks()) {
+                ReferenceBook expected = reference.findBook(book.getSymbol());
+                assertThat(book.getVolume()).isEqualTo(expected.getVolume());
+                assertThat(book.getTradeCount()).isEqualTo(expected.getTradeCount());
+                assertThat(book.getLastTradePrice()).isEqualTo(expected.getLastTradePrice());
+                assertThat(book.getLastTradeQuantity()).isEqualTo(expected.getLastTradeQuantity());
+                for (Side side : List.of(Side.BUY, Side.SELL)) {
+                    List<List<Number>> orders = new ArrayList<>();
+                    book.forEachOrder(side, (id, price, quantity) -> orders.add(List.of(id, price, quantity)));
+                    assertThat(orders).isEqualTo(mirror.getOrders(book.getSymbol(), side));
+
+                    List<List<Number>> levels = new ArrayList<>();
+                    book.forEachLevel(
+                            side,
+                            Integer.MAX_VALUE,
+                            (index, price, quantity, orderCount) -> levels.add(List.of(price, quantity, orderCount)));
+                    assertThat(expected.getLevels(side))
+                            .map(level -> List.<Number>of(level.getPrice(), level.getQuantity(), level.getOrderCount()))
+                            .isEqualTo(levels);
+                }
+            }
+        }
+
+        @Override
+        public void close() {
+            engine.close();
+            restored.close();
+        }
+
+        private static ReportListener createRecorder(List<ReportCopy> reports) {
+            return report -> {
+                byte[] frame = new byte[Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH];
+                report.buffer().getBytes(report.offset() - Frame.HEADER_LENGTH, frame);
+                reports.add(new ReportCopy(ByteBuffer.wrap(frame)));
+            };
+        }
+    }
+
+    private record ReportCopy(ByteBuffer frame) {
+        @Override
+        public String toString() {
+            return new Frame()
+                    .wrap(new UnsafeBuffer(frame), 0)
+                    .decode(new ReportDecoder())
+                    .toString();
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package com.wakefield.wex.matching;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
+/** Converts between engines and snapshots in byte arrays. */
+final class Snapshots {
+    private Snapshots() {}
+
+    static byte[] write(MatchingEngine engine) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        engine.writeSnapshot(new DataOutputStream(bytes));
+        return bytes.toByteArray();
+    }
+
+    static void read(MatchingEngine engine, byte[] snapshot) throws IOException {
+        engine.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot)));
+    }
+}
