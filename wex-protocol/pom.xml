@@ -67,6 +67,7 @@
                 <argument>${schema.directory}/journal.xml</argument>
                 <argument>${schema.directory}/partition-link.xml</argument>
                 <argument>${schema.directory}/replication.xml</argument>
+                <argument>${schema.directory}/feed.xml</argument>
               </arguments>
             </configuration>
           </execution>

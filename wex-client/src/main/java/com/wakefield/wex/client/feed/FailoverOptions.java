@@ -1,0 +1,22 @@
+package com.wakefield.wex.client.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * When a {@link FeedClient} looks for another server.
+ *
+ * @param silenceTimeoutNs books become stale after this long without input; a server is silent for 500 ms at most
+ * @param probeIntervalNs the longest delay between attempts on other servers while the current one is not ready
+ */
+public record FailoverOptions(long silenceTimeoutNs, long probeIntervalNs) {
+    /** Probes rarely, because the loss of a partition makes every subscriber of every relay probe at once. */
+    public static final FailoverOptions DEFAULTS = new FailoverOptions(MILLISECONDS.toNanos(750), SECONDS.toNanos(30));
+
+    public FailoverOptions {
+        if (silenceTimeoutNs <= 0 || probeIntervalNs <= 0) {
+            throw new IllegalArgumentException("silenceTimeoutNs " + silenceTimeoutNs + " and probeIntervalNs "
+                    + probeIntervalNs + " must be positive");
+        }
+    }
+}

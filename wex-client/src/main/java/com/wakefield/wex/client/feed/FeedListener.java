@@ -1,0 +1,26 @@
+package com.wakefield.wex.client.feed;
+
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.transport.Endpoint;
+
+/** Receives the events of a {@link FeedClient}, on its event loop. */
+@FunctionalInterface
+public interface FeedListener {
+    /**
+     * {@code book} has changed or {@linkplain Book#isStale become stale}. The client reuses it for the next update.
+     *
+     * @param changedSinceNs a lower bound on the timestamps of the events since the previous call for this symbol, or 0
+     *     if unknown; the time elapsed since then is how far behind the previous book was
+     */
+    void onBook(Book book, long changedSinceNs);
+
+    /** The server refused the subscription to {@code symbol}. The client tries again on its next server. */
+    default void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {}
+
+    /** The result of {@link FeedClient#isReady} has changed. */
+    default void onReadyChange(boolean ready) {}
+
+    /** A connection or an attempt has failed. The client keeps trying, whatever the reason, until it is closed. */
+    default void onConnectionError(Endpoint server, DisconnectReason reason, String message) {}
+}

@@ -1,0 +1,173 @@
+package com.wakefield.wex.marketdata;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.BookCodec;
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.marketdata.conflation.BookTopic;
+import com.wakefield.wex.marketdata.conflation.Conflator;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.marketdata.conflation.SubscriberSession;
+import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FeedPingEncoder;
+import com.wakefield.wex.protocol.codec.FeedPongDecoder;
+import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
+import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
+import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
+import com.wakefield.wex.protocol.codec.UnsubscribeBookDecoder;
+import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the conflated feed of feed.xml to subscribers and child relays. */
+final class BinaryFeedServer implements Acceptor {
+    private static final ConnectionOptions CONNECTION_OPTIONS = new ConnectionOptions(
+            16 * 1024, FeedLimits.MAX_PENDING_BYTES, MILLISECONDS.toNanos(250), FeedLimits.IDLE_TIMEOUT_NS);
+
+    private final Conflator conflator;
+    private final int tradingDay;
+    private final Map<String, String> passwords = new HashMap<>();
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final BookCodec codec = new BookCodec();
+    private final BookTopic.Encoder topImageEncoder = (previous, book) -> codec.encodeImage(book, Book.TOP_DEPTH);
+    private final BookTopic.Encoder deepImageEncoder = (previous, book) -> codec.encodeImage(book, Book.MAX_DEPTH);
+    private final BookTopic.Encoder deepDifferenceEncoder =
+            (previous, book) -> codec.encodeDifference(previous, book, Book.MAX_DEPTH);
+    private final BookUpdateEncoder updateEncoder = new BookUpdateEncoder();
+    private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
+    private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
+    private boolean ready;
+
+    BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
+        this.conflator = conflator;
+        this.tradingDay = cluster.tradingDay();
+        Stream.concat(
+                        cluster.getAccounts(AccessProtocol.FEED).stream().map(Account::credentials),
+                        cluster.getNodes(NodeKind.RELAY).stream().map(cluster::getNodeCredentials))
+                .forEach(credentials -> passwords.put(credentials.username(), credentials.password()));
+        loop.listen(endpoint, CONNECTION_OPTIONS, this);
+    }
+
+    /** Tells every client whether this node has all of its upstream, so that they can prefer a node that has. */
+    void setReady(boolean ready) {
+        if (this.ready != ready) {
+            this.ready = ready;
+            connections.forEach(this::sendStatus);
+        }
+    }
+
+    @Override
+    public @Nullable String findPassword(String username) {
+        return passwords.get(username);
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection, String username) {
+        if (conflator.reserveConnection()) {
+            connections.add(connection);
+            sendStatus(connection);
+        } else {
+            connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, conflator.describeConnectionLimit());
+        }
+        return new SubscriberHandler(connection);
+    }
+
+    private void sendStatus(Connection connection) {
+        connection.append(new FeedStatusEncoder()).tradingDay(tradingDay).ready(Booleans.encode(ready));
+    }
+
+    private final class SubscriberHandler implements ConnectionHandler, UpdateSink {
+        private final Connection connection;
+        private @Nullable SubscriberSession session;
+
+        SubscriberHandler(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onFrame(Connection source, Frame frame) {
+            if (session == null) {
+                session = conflator.openSession(decodeOpenFeed(frame), this);
+                return;
+            }
+            switch (frame.getType()) {
+                case FeedPongDecoder.TEMPLATE_ID ->
+                    session.onPong(frame.decode(pongDecoder).position());
+                case SubscribeBookDecoder.TEMPLATE_ID -> {
+                    SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
+                    session.subscribe(request.symbol(), request.minSequence());
+                }
+                case UnsubscribeBookDecoder.TEMPLATE_ID ->
+                    session.unsubscribe(
+                            frame.decode(new UnsubscribeBookDecoder()).symbol());
+                default -> throw frame.createUnexpectedTypeException();
+            }
+        }
+
+        @Override
+        public void onClose(Connection source, DisconnectReason reason, String message) {
+            if (connections.remove(connection)) {
+                conflator.releaseConnection();
+            }
+            if (session != null) {
+                session.close();
+            }
+        }
+
+        @Override
+        public int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs) {
+            BookTopic.Encoder deepEncoder = hasPrevious ? deepDifferenceEncoder : deepImageEncoder;
+            DirectBuffer payload = topic.getEncoding(depth == Book.TOP_DEPTH ? topImageEncoder : deepEncoder);
+            connection
+                    .append(updateEncoder, payload, 0, payload.capacity())
+                    .symbol(topic.getBook().getSymbol())
+                    .changedSinceNs(changedSinceNs)
+                    .stale(Booleans.encode(topic.getBook().isStale()));
+            return Frame.HEADER_LENGTH + BookUpdateEncoder.BLOCK_LENGTH + payload.capacity();
+        }
+
+        @Override
+        public void sendPing(long position) {
+            connection.append(pingEncoder).position(position);
+        }
+
+        @Override
+        public void sendRejection(long symbol, SubscribeRejectReason reason) {
+            connection.append(new SubscribeRejectedEncoder()).symbol(symbol).reason(reason);
+        }
+
+        private static Conflation decodeOpenFeed(Frame frame) {
+            if (frame.getType() != OpenFeedDecoder.TEMPLATE_ID) {
+                throw frame.createUnexpectedTypeException();
+            }
+            OpenFeedDecoder request = frame.decode(new OpenFeedDecoder());
+            try {
+                return new Conflation(request.depth(), request.intervalMs());
+            } catch (IllegalArgumentException e) {
+                throw new ProtocolException("OpenFeed: " + e.getMessage());
+            }
+        }
+    }
+}

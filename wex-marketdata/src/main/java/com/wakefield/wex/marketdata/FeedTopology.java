@@ -1,0 +1,64 @@
+package com.wakefield.wex.marketdata;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Derives the relay tree from the cluster file. Each child has all nodes of the tier above as its parents, in an order
+ * that spreads children evenly over their first choices, and a failed parent's children over the survivors.
+ */
+public final class FeedTopology {
+    private final ClusterConfig cluster;
+
+    public FeedTopology(ClusterConfig cluster) {
+        this.cluster = cluster;
+    }
+
+    /**
+     * Returns the feed endpoints of the last tier, in the order of preference of subscriber {@code subscriberIndex}.
+     *
+     * @throws IllegalArgumentException if the cluster has no relay
+     */
+    public List<Endpoint> getEdgeRelays(int subscriberIndex) {
+        int lastTier = cluster.getNodes(NodeKind.RELAY).stream()
+                .mapToInt(NodeConfig::tier)
+                .max()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no relay to subscribe to"));
+        return orderByPreference(getRelays(lastTier), subscriberIndex);
+    }
+
+    /** Returns the parents of {@code relay} for the symbols of {@code partition}, in order of preference. */
+    List<Endpoint> getParents(NodeConfig relay, int partition) {
+        List<NodeConfig> parents = relay.tier() == 1 ? getPublishers(partition) : getRelays(relay.tier() - 1);
+        if (parents.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "relay " + relay.name() + " in tier " + relay.tier() + " has no parent for partition " + partition);
+        }
+        return orderByPreference(parents, getRelays(relay.tier()).indexOf(relay));
+    }
+
+    List<NodeConfig> getPublishers(int partition) {
+        return cluster.getNodes(NodeKind.PUBLISHER).stream()
+                .filter(node -> node.partition() == partition)
+                .toList();
+    }
+
+    private List<NodeConfig> getRelays(int tier) {
+        return cluster.getNodes(NodeKind.RELAY).stream()
+                .filter(node -> node.tier() == tier)
+                .toList();
+    }
+
+    private static List<Endpoint> orderByPreference(List<NodeConfig> parents, int childIndex) {
+        List<NodeConfig> ordered = new ArrayList<>(parents);
+        Collections.rotate(ordered, -childIndex);
+        Collections.rotate(ordered.subList(1, ordered.size()), -childIndex / ordered.size());
+        return ordered.stream().map(node -> node.getEndpoint(Service.FEED)).toList();
+    }
+}

@@ -1,0 +1,228 @@
+package com.wakefield.wex.marketdata;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
+import com.wakefield.wex.protocol.codec.SavedEntriesDecoder;
+import com.wakefield.wex.protocol.codec.SubscribeJournalEncoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Connector;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Streams a partition's saved journal entries from one replica at a time. It watches the status of all three, prefers a
+ * backup of the newest epoch so that the primary does no work for market data, and resumes elsewhere at the same
+ * position when its source fails.
+ */
+final class JournalFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    /** A live replica is silent for two heartbeat intervals at most. */
+    private static final long SILENCE_TIMEOUT_NS =
+            2 * ConnectionOptions.INTERNAL.heartbeatIntervalNs() + MILLISECONDS.toNanos(100);
+
+    /** Longer than an election, so that an ordinary failover does not mark every book as stale. */
+    private static final long MAX_CURRENT_LAG_NS = MILLISECONDS.toNanos(750);
+
+    /** Receives the journal. */
+    interface Listener {
+        /** Handles the next entry. {@code entry} is valid only during the call. */
+        void onEntry(LogRecord entry);
+
+        /** The follower has reached the end of the saved entries, or has not been there for too long. */
+        void onCurrentChange(boolean current);
+    }
+
+    private final EventLoop loop;
+    private final String name;
+    private final int tradingDay;
+    private final Listener listener;
+    private final List<ReplicaLink> links = new ArrayList<>();
+    private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
+    private final LogRecord entry = new LogRecord();
+    private @Nullable ReplicaLink source;
+
+    // Selects among equally good replicas. It starts at the index of this publisher, to spread publishers over them.
+    private int choiceIndex;
+    private long highestEpoch;
+    private long seenEpoch;
+    private long position;
+    private long lastProgressNs;
+    private long currentUntilNs;
+    private boolean caughtUp;
+    private boolean current;
+
+    JournalFollower(EventLoop loop, ClusterConfig cluster, NodeConfig node, JournalCursor start, Listener listener) {
+        this.loop = loop;
+        this.name = node.name();
+        this.tradingDay = cluster.tradingDay();
+        this.listener = listener;
+        this.seenEpoch = start.epoch();
+        this.position = start.position();
+        for (NodeConfig replica : cluster.getReplicas(node.partition())) {
+            links.add(new ReplicaLink(replica, cluster.getNodeCredentials(node)));
+        }
+        this.choiceIndex =
+                new FeedTopology(cluster).getPublishers(node.partition()).indexOf(node);
+        loop.createTimer(this::checkSource).scheduleRepeating(CHECK_INTERVAL_NS);
+    }
+
+    JournalCursor getCursor() {
+        return new JournalCursor(seenEpoch, position);
+    }
+
+    boolean isCurrent() {
+        return current;
+    }
+
+    private void checkSource() {
+        if (source != null && !caughtUp && loop.getNowNs() - lastProgressNs > SILENCE_TIMEOUT_NS) {
+            choiceIndex++;
+            dropSource();
+        }
+        List<ReplicaLink> candidates = findBestLinks();
+        if (!candidates.contains(source)) {
+            dropSource();
+            if (!candidates.isEmpty()) {
+                subscribeTo(candidates.get(choiceIndex % candidates.size()));
+            }
+        }
+        updateCurrent();
+    }
+
+    private List<ReplicaLink> findBestLinks() {
+        List<ReplicaLink> serving =
+                links.stream().filter(ReplicaLink::isServing).toList();
+        long bestRank = serving.stream().mapToLong(ReplicaLink::getRank).max().orElse(0);
+        return serving.stream().filter(link -> link.getRank() == bestRank).toList();
+    }
+
+    private void subscribeTo(ReplicaLink link) {
+        LOG.info("{}: following {} ({}) from position {}", name, link.replicaName, link.role, position);
+        source = link;
+        lastProgressNs = loop.getNowNs();
+        link.connector
+                .getConnection()
+                .append(new SubscribeJournalEncoder())
+                .epoch(Math.max(highestEpoch, seenEpoch))
+                .seenEpoch(seenEpoch)
+                .position(position);
+    }
+
+    private void dropSource() {
+        if (source != null) {
+            source.connector.getConnection().close();
+            source = null;
+            caughtUp = false;
+        }
+    }
+
+    private void updateCurrent() {
+        if (source != null && caughtUp) {
+            currentUntilNs = source.connector.getConnection().getLastFrameNs() + MAX_CURRENT_LAG_NS;
+        }
+        if (current != (loop.getNowNs() < currentUntilNs)) {
+            current = !current;
+            LOG.info("{}: {} at position {}", name, current ? "current" : "not current", position);
+            listener.onCurrentChange(current);
+        }
+    }
+
+    private void onEntries(Frame frame) {
+        SavedEntriesDecoder entries = frame.decode(entriesDecoder);
+        int limit = frame.getOffset() + frame.getLength();
+        for (int offset = frame.getPayloadOffset(entries); offset < limit; offset += entry.getLength()) {
+            entry.wrap(frame.getBuffer(), offset);
+            if (limit - offset < LogRecord.HEADER_LENGTH
+                    || entry.getPayloadLength() < 0
+                    || entry.getLength() > limit - offset
+                    || entry.getPosition() != position) {
+                throw new ProtocolException("SavedEntries does not have a whole entry for position " + position);
+            }
+            position = entry.getEndPosition();
+            seenEpoch = entry.getEpoch();
+            lastProgressNs = loop.getNowNs();
+            listener.onEntry(entry);
+        }
+        caughtUp = position == entries.savedPosition();
+        updateCurrent();
+    }
+
+    private final class ReplicaLink implements ConnectionHandler {
+        private final String replicaName;
+        private final Connector connector;
+        private ReplicaRole role = ReplicaRole.RECOVERING;
+        private long epoch;
+
+        ReplicaLink(NodeConfig replica, Credentials credentials) {
+            replicaName = replica.name();
+            List<Endpoint> endpoints = List.of(replica.getEndpoint(Service.LINK));
+            connector = new Connector(loop, endpoints, ConnectionOptions.INTERNAL, credentials, this);
+        }
+
+        boolean isServing() {
+            Connection connection = connector.getConnection();
+            return role != ReplicaRole.RECOVERING
+                    && connection.isOpen()
+                    && loop.getNowNs() - connection.getLastFrameNs() <= SILENCE_TIMEOUT_NS;
+        }
+
+        /** Orders replicas by epoch, and within an epoch puts backups above the primary. */
+        long getRank() {
+            return 2 * epoch + (role == ReplicaRole.BACKUP ? 1 : 0);
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            if (frame.getType() == SavedEntriesDecoder.TEMPLATE_ID && this == source) {
+                onEntries(frame);
+            } else if (frame.getType() == ReplicaStatusDecoder.TEMPLATE_ID) {
+                onStatus(frame.decode(new ReplicaStatusDecoder()));
+            } else {
+                throw frame.createUnexpectedTypeException();
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {
+            role = ReplicaRole.RECOVERING;
+            if (this == source) {
+                LOG.info("{}: lost {}: {}", name, replicaName, message);
+                checkSource();
+            }
+        }
+
+        private void onStatus(ReplicaStatusDecoder status) {
+            if (status.tradingDay() != tradingDay) {
+                LOG.warn(
+                        "{}: {} is on trading day {}, expected {}", name, replicaName, status.tradingDay(), tradingDay);
+                return;
+            }
+            role = status.role();
+            epoch = status.epoch();
+            highestEpoch = Math.max(highestEpoch, epoch);
+            // A working source is replaced only by the timer, when all statuses of an election have usually arrived.
+            if (source == null || !source.isServing()) {
+                checkSource();
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package com.wakefield.wex.marketdata;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FailoverOptions;
+import com.wakefield.wex.client.feed.FeedClient;
+import com.wakefield.wex.client.feed.FeedListener;
+import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.conflation.BookSource;
+import com.wakefield.wex.marketdata.conflation.Conflator;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node of the fan-out tree. Towards its parents it is an ordinary subscriber, of exactly the symbols that its own
+ * subscribers have requested. It keeps no durable state.
+ */
+public final class RelayNode implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
+
+    /** Only the first tier conflates by time. Later tiers forward each batch at once, so depth adds little delay. */
+    private static final int FIRST_TIER_INTERVAL_MS = 5;
+
+    private static final FailoverOptions FAILOVER =
+            new FailoverOptions(FailoverOptions.DEFAULTS.silenceTimeoutNs(), MILLISECONDS.toNanos(250));
+
+    private final String name;
+    private final Map<List<Endpoint>, FeedClient> linksByParents = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<FeedClient> linksBySymbol = new Long2ObjectHashMap<>();
+    private final Conflator conflator;
+    private final BinaryFeedServer server;
+
+    public RelayNode(EventLoop loop, ClusterConfig cluster, NodeConfig node) {
+        this.name = node.name();
+        Upstream upstream = new Upstream(loop);
+        this.conflator = new Conflator(loop, cluster.listings(), upstream, FeedLimits.DEFAULTS);
+        this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
+
+        FeedTopology topology = new FeedTopology(cluster);
+        List<FeedClient> linksByPartition = new ArrayList<>();
+        for (int partition = 0; partition < cluster.getPartitionCount(); partition++) {
+            linksByPartition.add(linksByParents.computeIfAbsent(
+                    topology.getParents(node, partition),
+                    parents -> new FeedClient(loop, createLinkOptions(cluster, node, parents), upstream)));
+        }
+        for (Listing listing : cluster.listings()) {
+            linksBySymbol.put(Symbols.encode(listing.symbol()), linksByPartition.get(listing.partition()));
+        }
+    }
+
+    @Override
+    public Role getRole() {
+        return Role.UP;
+    }
+
+    @Override
+    public boolean isReady() {
+        return linksByParents.values().stream().allMatch(FeedClient::isReady);
+    }
+
+    private static FeedOptions createLinkOptions(ClusterConfig cluster, NodeConfig node, List<Endpoint> parents) {
+        Conflation conflation = new Conflation(Book.MAX_DEPTH, node.tier() == 1 ? FIRST_TIER_INTERVAL_MS : 0);
+        return new FeedOptions(parents, cluster.getNodeCredentials(node), cluster.tradingDay(), conflation, FAILOVER);
+    }
+
+    private final class Upstream implements BookSource, FeedListener {
+        private static final long RETRY_DELAY_NS = SECONDS.toNanos(1);
+
+        private final LongHashSet rejectedSymbols = new LongHashSet();
+        private final Timer retryTimer;
+
+        Upstream(EventLoop loop) {
+            retryTimer = loop.createTimer(this::retryRejectedSymbols);
+        }
+
+        @Override
+        public void subscribe(long symbol) {
+            getLink(symbol).subscribe(symbol);
+        }
+
+        @Override
+        public void unsubscribe(long symbol) {
+            rejectedSymbols.remove(symbol);
+            getLink(symbol).unsubscribe(symbol);
+        }
+
+        @Override
+        public void readBook(Book target) {
+            target.copyFrom(requireNonNull(getLink(target.getSymbol()).findBook(target.getSymbol())));
+        }
+
+        @Override
+        public void onBook(Book book, long changedSinceNs) {
+            conflator.markChanged(book.getSymbol(), changedSinceNs);
+        }
+
+        @Override
+        public void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {
+            rejectedSymbols.add(symbol);
+            if (!retryTimer.isScheduled()) {
+                LOG.warn("{}: a parent rejected the subscription to {}: {}", name, Symbols.decode(symbol), reason);
+                retryTimer.schedule(RETRY_DELAY_NS);
+            }
+        }
+
+        @Override
+        public void onReadyChange(boolean ready) {
+            LOG.info("{}: an upstream link is {}", name, ready ? "ready" : "not ready");
+            server.setReady(isReady());
+        }
+
+        @Override
+        public void onConnectionError(Endpoint parent, DisconnectReason reason, String message) {
+            switch (reason) {
+                case CLOSED, CONNECTION_LOST, TIMEOUT -> LOG.debug("{}: parent {}: {}", name, parent, message);
+                default -> LOG.warn("{}: parent {}: {}", name, parent, message);
+            }
+        }
+
+        private void retryRejectedSymbols() {
+            rejectedSymbols.forEachLong(this::subscribe);
+            rejectedSymbols.clear();
+        }
+
+        private FeedClient getLink(long symbol) {
+            return requireNonNull(linksBySymbol.get(symbol));
+        }
+    }
+}

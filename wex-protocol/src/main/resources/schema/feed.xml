@@ -1,0 +1,51 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- The conflated feed, from a publisher or relay; see docs/market-data.md. Message types 100 to 139. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="6" version="0" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <types>
+    <enum name="SubscribeRejectReason" encodingType="uint8">
+      <validValue name="UNKNOWN_SYMBOL">1</validValue>
+      <validValue name="SUBSCRIPTION_LIMIT">2</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="FeedStatus" id="100" description="From the server, on connection and on every change.">
+    <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
+    <field name="ready" id="2" type="BooleanType" description="Whether the server has all of its upstream."/>
+  </sbe:message>
+
+  <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">
+    <field name="intervalMs" id="1" type="uint16" description="Each book is sent at most once per interval."/>
+    <field name="depth" id="2" type="uint8" description="Levels per side: 1 or 10."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeBook" id="102" description="Requests an image, then updates. May be repeated.">
+    <field name="symbol" id="1" type="int64" description="0 selects every symbol that is not yet subscribed."/>
+    <field name="minSequence" id="2" type="int64" description="Books with a lower symbol sequence are withheld."/>
+  </sbe:message>
+
+  <sbe:message name="UnsubscribeBook" id="103">
+    <field name="symbol" id="1" type="int64" description="0 selects every symbol."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeRejected" id="104">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="reason" id="2" type="SubscribeRejectReason"/>
+  </sbe:message>
+
+  <sbe:message name="BookUpdate" id="105" description="The payload is an image or a difference; see BookCodec.java.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="changedSinceNs" id="2" type="int64" description="The oldest event in this update; 0 if unknown."/>
+    <field name="stale" id="3" type="BooleanType" description="The symbol's upstream is lost."/>
+  </sbe:message>
+
+  <sbe:message name="FeedPing" id="106" description="From the server. The subscriber answers with FeedPong.">
+    <field name="position" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="FeedPong" id="107" description="Returns credit for the updates before a FeedPing.">
+    <field name="position" id="1" type="int64" description="Copied from the FeedPing."/>
+  </sbe:message>
+</sbe:messageSchema>
