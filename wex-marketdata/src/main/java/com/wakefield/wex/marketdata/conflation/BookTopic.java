@@ -124,14 +124,18 @@ public final class BookTopic {
         if (--subscriberCount == 0) {
             available = false;
             changed = false;
-            source.unsubscribe(symbol); } }
+            source.unsubscribe(symbol);
+        }
+    }
 
-private Encoding findOrAddEncoding(Encoder encoder) {
-for (int index = 0; index < encodings.size(); index++) {
-if (encodings.get(index).encoder == encoder) { return encodings.get(index); }
-}
-Encoding added = new Encoding(encoder);
-encodings.add(added);
-return added;
-}
+    private Encoding findOrAddEncoding(Encoder encoder) {
+        for (int index = 0; index < encodings.size(); index++) {
+            if (encodings.get(index).encoder == encoder) {
+                return encodings.get(index);
+            }
+        }
+        Encoding added = new Encoding(encoder);
+        encodings.add(added);
+        return added;
+    }
 }

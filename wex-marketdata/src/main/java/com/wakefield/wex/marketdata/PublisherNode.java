@@ -1,0 +1,61 @@
+package com.wakefield.wex.marketdata;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import java.util.List;
+
+/**
+ * The root of one partition's market data. It replays the saved journal through its own matcher, so nothing that it or
+ * its readers do can delay a replica, and a standby publisher derives exactly the same feeds.
+ */
+public final class PublisherNode implements Node {
+    private final PublisherBooks books;
+    private final BinaryFeedServer feedServer;
+    private final JournalFollower follower;
+
+    public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
+        List<Listing> listings = cluster.listings().stream()
+                .filter(listing -> listing.partition() == node.partition())
+                .toList();
+        books = new PublisherBooks(loop, listings);
+        feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
+        follower = new JournalFollower(loop, cluster, node, JournalCursor.START, new JournalListener());
+    }
+
+    @Override
+    public Role getRole() {
+        return follower.isCurrent() ? Role.UP : Role.RECOVERING;
+    }
+
+    @Override
+    public boolean isReady() {
+        return follower.isCurrent();
+    }
+
+    @Override
+    public void close() {
+        books.close();
+    }
+
+    private final class JournalListener implements JournalFollower.Listener {
+        private final Frame input = new Frame();
+
+        @Override
+        public void onEntry(LogRecord entry) {
+            entry.forEachInput(input, books);
+        }
+
+        @Override
+        public void onCurrentChange(boolean current) {
+            books.setCurrent(current);
+            feedServer.setReady(current);
+        }
+    }
+}
