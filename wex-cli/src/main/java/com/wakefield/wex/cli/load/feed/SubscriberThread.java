@@ -1,0 +1,179 @@
+package com.wakefield.wex.cli.load.feed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.checker.history.HistoryFile;
+import com.wakefield.wex.checker.history.HistoryWriter;
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+
+/** Runs subscribers of one group on one event loop, with one history file. */
+final class SubscriberThread {
+    /** Keeps the start of a run from overflowing the relays' accept queues. */
+    private static final int MAX_CONNECTING_COUNT = 400;
+
+    private static final long CONNECT_TIMEOUT_SECONDS = 20;
+
+    private final ClusterConfig cluster;
+    private final List<Account> accounts;
+    private final List<SubscriberPlan> plans;
+    private final ThrottledPlatform platform;
+    private final EventLoop loop;
+    private final HistoryWriter history;
+    private final Timer connectTimer;
+    private final FeedStatistics statistics = new FeedStatistics();
+    private final List<LoadSubscriber> subscribers = new ArrayList<>();
+    private final CompletableFuture<Boolean> connected = new CompletableFuture<>();
+    private final CompletableFuture<Void> ended;
+    private int connectedCount;
+    private String lastError = "the relays have no current books";
+    private boolean inPeak;
+    private boolean stopped;
+
+    /** Starts the thread, which starts to connect. */
+    SubscriberThread(ClusterConfig cluster, List<SubscriberPlan> plans, Path outputDirectory) throws IOException {
+        this.cluster = cluster;
+        this.accounts = cluster.getAccounts(AccessProtocol.FEED);
+        if (accounts.isEmpty()) {
+            throw new IllegalArgumentException("subscribers need an account with protocol feed in credentials.csv");
+        }
+        String name = "subscribers-" + plans.get(0).index();
+        this.plans = plans;
+        this.platform = new ThrottledPlatform(getGroup().readBytesPerSecond());
+        this.loop = platform.getLoop();
+        this.history = HistoryFile.createWriter(outputDirectory, name, loop.getClock()::getMonotonicNs);
+        this.connectTimer = loop.createTimer(() -> {
+            throw new IllegalStateException(
+                    "no subscriber connected for " + CONNECT_TIMEOUT_SECONDS + " s: " + lastError);
+        });
+        this.ended = CompletableFuture.runAsync(this::runLoop, task -> new Thread(task, name).start());
+    }
+
+    SubscriberGroup getGroup() {
+        return plans.get(0).group();
+    }
+
+    /** Blocks until every subscriber has a current image of each of its books, or the thread has failed. */
+    void waitUntilConnected() {
+        joinFuture(CompletableFuture.anyOf(connected, ended));
+    }
+
+    void markPeakStart() {
+        loop.execute(() -> inPeak = true);
+    }
+
+    /** Starts the catch-up of every subscriber. */
+    void markPeakEnd() {
+        long wallClockNs = loop.getClock().getWallClockNs();
+        long nowNs = loop.getClock().getMonotonicNs();
+        loop.execute(() -> {
+            inPeak = false;
+            history.recordLoadEased(nowNs);
+            subscribers.forEach(subscriber -> subscriber.startCatchUp(wallClockNs));
+        });
+    }
+
+    /** Ends all stalls, and returns the longest catch-up allowance. */
+    long markLoadEnd() {
+        loop.execute(() -> {
+            subscribers.forEach(LoadSubscriber::endStalls);
+            history.recordLoadEased(loop.getNowNs());
+        });
+        return plans.stream()
+                .mapToLong(SubscriberPlan::getCatchUpAllowanceNs)
+                .max()
+                .orElse(0);
+    }
+
+    void requestStop() {
+        loop.execute(() -> stopped = true);
+    }
+
+    /** Blocks until the thread has ended, and throws its failure if it had one. */
+    void waitUntilEnded() {
+        joinFuture(ended);
+    }
+
+    // The remaining methods are for the thread itself, or for any thread after it has ended.
+
+    ThrottledPlatform getPlatform() {
+        return platform;
+    }
+
+    HistoryWriter getHistory() {
+        return history;
+    }
+
+    FeedStatistics getStatistics() {
+        return statistics;
+    }
+
+    Stream<Book> getBooks() {
+        return subscribers.stream().flatMap(LoadSubscriber::getBooks);
+    }
+
+    boolean isInPeak() {
+        return inPeak;
+    }
+
+    void onSubscriberConnected() {
+        if (++connectedCount < plans.size()) {
+            connectMoreSubscribers();
+            return;
+        }
+        connectTimer.cancel();
+        for (int index = 0; index < subscribers.size(); index++) {
+            subscribers.get(index).startStalls((double) index / subscribers.size());
+        }
+        connected.complete(true);
+    }
+
+    void onConnectionError(DisconnectReason reason, String message) {
+        if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
+            throw new IllegalStateException(message);
+        }
+        lastError = message;
+    }
+
+    private void connectMoreSubscribers() {
+        connectTimer.schedule(SECONDS.toNanos(CONNECT_TIMEOUT_SECONDS));
+        while (subscribers.size() < Math.min(plans.size(), connectedCount + MAX_CONNECTING_COUNT)) {
+            SubscriberPlan plan = plans.get(subscribers.size());
+            Credentials credentials =
+                    accounts.get(plan.index() % accounts.size()).credentials();
+            subscribers.add(new LoadSubscriber(this, plan, plan.createOptions(cluster, credentials)));
+        }
+    }
+
+    private void runLoop() {
+        try (loop;
+                history) {
+            loop.execute(this::connectMoreSubscribers);
+            loop.runUntil(() -> stopped, 0);
+            subscribers.forEach(LoadSubscriber::close);
+        }
+    }
+
+    private static void joinFuture(CompletableFuture<?> future) {
+        try {
+            future.join();
+        } catch (CompletionException e) {
+            Throwable cause = requireNonNull(e.getCause());
+            throw new IllegalStateException("subscribers failed: " + cause.getMessage(), cause);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package com.wakefield.wex.cli.load.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Platform;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The operating system's platform, with an event loop whose outgoing connections use {@link ThrottledSocket}s. */
+final class ThrottledPlatform implements Platform, Network {
+    private final Platform system = new SystemPlatform();
+    private final int readBytesPerSecond;
+    private final EventLoop loop;
+    private @Nullable ThrottledSocket lastReadSocket;
+
+    ThrottledPlatform(int readBytesPerSecond) {
+        this.readBytesPerSecond = readBytesPerSecond;
+        this.loop = new EventLoop(this);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Returns the socket of the frame that is being handled. */
+    ThrottledSocket getLastReadSocket() {
+        return requireNonNull(lastReadSocket);
+    }
+
+    @Override
+    public Socket connect(Endpoint endpoint) {
+        Socket socket = system.getNetwork().connect(endpoint);
+        return new ThrottledSocket(loop, socket, readBytesPerSecond, reading -> lastReadSocket = reading);
+    }
+
+    @Override
+    public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
+        return system.getNetwork().listen(endpoint, acceptor);
+    }
+
+    @Override
+    public int poll(long timeoutNs) {
+        return system.getNetwork().poll(timeoutNs);
+    }
+
+    @Override
+    public void wakeUp() {
+        system.getNetwork().wakeUp();
+    }
+
+    @Override
+    public Clock getClock() {
+        return system.getClock();
+    }
+
+    @Override
+    public Network getNetwork() {
+        return this;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return system.getRandom();
+    }
+
+    @Override
+    public Executor createExecutor(String name) {
+        return system.createExecutor(name);
+    }
+
+    @Override
+    public void close() {
+        system.close();
+    }
+}
