@@ -1,6 +1,8 @@
 package com.wakefield.wex.cli;
 
-import java.util.Objects;
+import com.wakefield.wex.cli.cluster.ClusterCommand;
+import com.wakefield.wex.cli.cluster.NodeCommand;
+import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -14,6 +16,8 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Wex {
@@ -31,7 +35,12 @@ public final class Wex {
     }
 
     private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult) {
-        commandLine.getErr().println("wex: " + Objects.toString(exception.getMessage(), exception.toString()));
+        if (System.getenv("WEX_DEBUG") != null) {
+            exception.printStackTrace(commandLine.getErr());
+        }
+        // The message of a FileSystemException can be just a path, with the cause only in the class name.
+        boolean needsClassName = exception.getMessage() == null || exception instanceof FileSystemException;
+        commandLine.getErr().println("wex: " + (needsClassName ? exception : exception.getMessage()));
         return 1;
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The directory that defines a cluster and holds the logs and pid files of its local nodes. Opening it reads only the
@@ -12,6 +13,7 @@ import java.util.List;
  */
 public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     private static final String SECRET_FILE_NAME = "cluster.secret";
+    private static final String PID_DIRECTORY_NAME = "run";
     private static final int MIN_SECRET_LENGTH = 16;
 
     public ClusterDirectory {
@@ -28,24 +30,15 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     }
 
     public static ClusterDirectory open(Path path) {
-        if (!exists(path)) {
-            throw new InputException(
-                    path.resolve(ClusterFile.NAME),
-                    "no such file; 'wex cluster start' or 'wex cluster plan' creates it");
-        }
+        requireClusterFile(path);
         return new ClusterDirectory(path, ClusterFile.read(path.resolve(ClusterFile.NAME)));
     }
 
     /** Writes a new cluster's files, with balanced {@code listings} and random credentials. It overwrites nothing. */
     public static ClusterDirectory create(
             Path path, ClusterFile clusterFile, List<Listing> listings, int sessionCount) {
-        for (String name : List.of(ClusterFile.NAME, SymbolsFile.NAME, CredentialsFile.NAME, SECRET_FILE_NAME)) {
-            if (Files.exists(path.resolve(name))) {
-                throw new InputException(
-                        path.resolve(name),
-                        "a new cluster would overwrite this file; move it or choose another directory");
-            }
-        }
+        ClusterDirectory directory = new ClusterDirectory(path, clusterFile);
+        directory.requireUnused();
         SecureRandom random = new SecureRandom();
         List<Account> accounts = Accounts.generate(sessionCount, random);
         int partitionCount = NodeCounts.of(clusterFile.nodes()).partitions();
@@ -56,7 +49,15 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 path.resolve(SECRET_FILE_NAME), Accounts.generatePassword(Accounts.PASSWORD_LENGTH, random) + "\n");
         clusterFile.write(path.resolve(ClusterFile.NAME));
         disk.syncDirectory();
-        return new ClusterDirectory(path, clusterFile);
+        return directory;
+    }
+
+    /** Lists the pid files without reading the cluster file, so that nodes can be stopped after a bad edit of it. */
+    public static List<Path> listPidFiles(Path path) {
+        requireClusterFile(path);
+        Path pidDirectory = path.resolve(PID_DIRECTORY_NAME);
+        return new FileSystemDisk(pidDirectory)
+                .listFiles().stream().map(pidDirectory::resolve).toList();
     }
 
     /** Reads the reference data and the secrets. */
@@ -75,8 +76,12 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         return clusterFile.nodes();
     }
 
+    public Path getDataRoot() {
+        return path.resolve(clusterFile.dataRoot());
+    }
+
     public Path getDataDirectory(NodeConfig node) {
-        return path.resolve(clusterFile.dataRoot()).resolve(node.name());
+        return getDataRoot().resolve(node.name());
     }
 
     public Path getLogFile(NodeConfig node) {
@@ -84,7 +89,28 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     }
 
     public Path getPidFile(NodeConfig node) {
-        return path.resolve("run").resolve(node.name() + ".pid");
+        return path.resolve(PID_DIRECTORY_NAME).resolve(node.name() + ".pid");
+    }
+
+    private static void requireClusterFile(Path path) {
+        if (!exists(path)) {
+            throw new InputException(
+                    path.resolve(ClusterFile.NAME),
+                    "no such file; 'wex cluster start' or 'wex cluster plan' creates it");
+        }
+    }
+
+    /** A new cluster must neither overwrite a file nor adopt another cluster's journals. */
+    private void requireUnused() {
+        Stream<Path> files = Stream.of(ClusterFile.NAME, SymbolsFile.NAME, CredentialsFile.NAME, SECRET_FILE_NAME)
+                .map(path::resolve);
+        for (Path target : Stream.concat(files, getNodes().stream().map(this::getDataDirectory))
+                .toList()) {
+            if (Files.exists(target)) {
+                throw new InputException(
+                        target, "a new cluster would overwrite this; move it or choose another directory");
+            }
+        }
     }
 
     private String readSecret() {

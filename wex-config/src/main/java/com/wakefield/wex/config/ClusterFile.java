@@ -59,6 +59,10 @@ public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings setting
                 .orElseThrow(() -> new IllegalArgumentException(NAME + " has no node named '" + name + "'"));
     }
 
+    public List<NodeConfig> getHostNodes(String host) {
+        return nodes.stream().filter(node -> node.host().equalsIgnoreCase(host)).toList();
+    }
+
     private static int readTradingDay(TomlSection root) {
         int tradingDay = root.getInt("trading_day", 1970_01_01, 9999_12_31);
         try {

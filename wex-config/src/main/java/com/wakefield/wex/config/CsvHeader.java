@@ -52,6 +52,7 @@ record CsvHeader(int lineNumber, CSVFormat format, List<String> columnNames) {
                 .builder()
                 .setDelimiter(delimiter)
                 .setIgnoreSurroundingSpaces(true)
+                .setIgnoreEmptyLines(false)
                 .get();
         // A title row, or a header split at the wrong delimiter, need not be well quoted.
         CSVFormat lenientFormat =

@@ -1,0 +1,20 @@
+package com.wakefield.wex.cli.cluster;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.transport.Node;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as seen from outside its process.
+ *
+ * @param role null if the node does not answer
+ * @param pid also present for a local process that does not answer, because it is starting or paused
+ */
+public record NodeStatus(
+        NodeConfig node, Node.@Nullable Role role, boolean ready, OptionalLong pid, String dataDirectory) {
+    public String formatRole() {
+        return role == null ? "down" : EnumNames.format(role);
+    }
+}

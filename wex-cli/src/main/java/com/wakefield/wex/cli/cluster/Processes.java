@@ -1,0 +1,66 @@
+package com.wakefield.wex.cli.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** Inspects and ends processes of this machine. */
+final class Processes {
+    private static final long TERMINATE_TIMEOUT_NS = SECONDS.toNanos(15);
+    private static final long KILL_TIMEOUT_NS = SECONDS.toNanos(60);
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
+
+    private Processes() {}
+
+    /**
+     * Sends SIGTERM, then SIGKILL to processes that are paused or outlast the timeout, and waits until all have ended.
+     */
+    static void terminateAll(List<ProcessHandle> processes) {
+        processes.forEach(ProcessHandle::destroy);
+        waitForExit(
+                processes.stream().filter(process -> !isPaused(process.pid())).toList(), TERMINATE_TIMEOUT_NS);
+        killAll(processes);
+    }
+
+    /** Sends SIGKILL, and waits until all of {@code processes} have ended. */
+    static void killAll(List<ProcessHandle> processes) {
+        processes.forEach(ProcessHandle::destroyForcibly);
+        List<ProcessHandle> survivors = waitForExit(processes, KILL_TIMEOUT_NS);
+        if (!survivors.isEmpty()) {
+            throw new IllegalStateException("cannot kill the processes " + survivors);
+        }
+    }
+
+    /** Returns whether a signal such as SIGSTOP has stopped the process {@code pid}. */
+    static boolean isPaused(long pid) {
+        return readKernelStatus(pid).contains("\nState:\tT");
+    }
+
+    /** Returns the processes that still run at the timeout. */
+    private static List<ProcessHandle> waitForExit(List<ProcessHandle> processes, long timeoutNs) {
+        long startNs = System.nanoTime();
+        while (processes.stream().anyMatch(Processes::isRunning) && System.nanoTime() - startNs < timeoutNs) {
+            LockSupport.parkNanos(POLL_INTERVAL_NS);
+        }
+        return processes.stream().filter(Processes::isRunning).toList();
+    }
+
+    /** Java counts a zombie as alive, and in a container without an init process a detached node stays one. */
+    private static boolean isRunning(ProcessHandle process) {
+        String status = readKernelStatus(process.pid());
+        return process.isAlive() && !(status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    }
+
+    private static String readKernelStatus(long pid) {
+        try {
+            return Files.readString(Path.of("/proc", Long.toString(pid), "status"));
+        } catch (IOException e) {
+            return "";
+        }
+    }
+}

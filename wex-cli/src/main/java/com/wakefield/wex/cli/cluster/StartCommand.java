@@ -1,0 +1,69 @@
+package com.wakefield.wex.cli.cluster;
+
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeCounts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code wex cluster start}. */
+@Command(
+        name = "start",
+        sortOptions = false,
+        description = {
+            "Starts each node that is not running, and waits until all are ready.",
+            "If D is new, first writes its cluster file, symbols and random credentials, with node counts that suit"
+                    + " this machine."
+        })
+final class StartCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private DirectoryOption directoryOption;
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            defaultValue = "300",
+            description = "How long to wait until the nodes are ready (default: ${DEFAULT-VALUE}).")
+    private int timeoutSeconds;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterDirectory directory = openOrCreateDirectory();
+        LocalCluster cluster = new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node));
+        try {
+            cluster.startNodes(
+                    Duration.ofSeconds(timeoutSeconds), spec.commandLine().getErr()::println);
+        } catch (LocalCluster.NodeExitException e) {
+            // A failed start of a whole cluster leaves nothing behind. Nodes that rejoined a running cluster stay.
+            if (cluster.hasStartedAllNodes()) {
+                cluster.stopNodes();
+            }
+            throw e;
+        }
+        spec.commandLine()
+                .getErr()
+                .println("all " + directory.getNodes().size() + " nodes are ready; the market is open");
+        return 0;
+    }
+
+    private ClusterDirectory openOrCreateDirectory() {
+        if (!ClusterDirectory.exists(directoryOption.getPath())) {
+            NodeCounts defaultCounts = NodeCounts.forCores(Runtime.getRuntime().availableProcessors());
+            return clusterOptions.createLocalCluster(directoryOption.getPath(), defaultCounts);
+        }
+        ClusterDirectory directory = directoryOption.openDirectory();
+        clusterOptions.requireConsistentWith(directory);
+        return directory;
+    }
+}

@@ -1,0 +1,33 @@
+package com.wakefield.wex.cli.cluster;
+
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.server.PidFile;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code wex cluster stop}. */
+@Command(name = "stop", description = "Stops the cluster's nodes on this machine, and keeps their data.")
+final class StopCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private DirectoryOption directoryOption;
+
+    @Override
+    public Integer call() {
+        List<ProcessHandle> processes = ClusterDirectory.listPidFiles(directoryOption.getPath()).stream()
+                .flatMapToLong(file -> PidFile.findOwner(file).stream())
+                .mapToObj(ProcessHandle::of)
+                .flatMap(Optional::stream)
+                .toList();
+        Processes.terminateAll(processes);
+        spec.commandLine().getErr().println("stopped " + processes.size() + " nodes");
+        return 0;
+    }
+}

@@ -1,0 +1,89 @@
+package com.wakefield.wex.config;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SymbolsFileTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "symbol,reference_price\nAAA,10.25\nBRK.B,0.5\n",
+                "\uFEFFsymbol,reference_price\r\nAAA,10.25\r\nBRK.B,0.5",
+                "symbol,reference_price\rAAA,10.25\rBRK.B,0.5\r",
+                "sep=;\n\"Symbol\";\"Reference Price\"\n\"AAA\";\"10.25\"\n\"BRK.B\";\"0.5000\"\n",
+                "REFERENCE_PRICE\tname\tSYMBOL\n10.25\tA, Inc.\tAAA\n0.5\t\tBRK.B\n",
+                "Listings, \"final\n\n,,\nsymbol , reference_price,\n\nAAA , 10.25,\n,,\nBRK.B, 0.5,\n\n"
+            })
+    void shouldReadAFileHoweverASpreadsheetSavedIt(String text) throws IOException {
+        assertThat(readText(text))
+                .containsExactly(
+                        new Listing("AAA", 102_500, 1, NodeConfig.NO_PARTITION),
+                        new Listing("BRK.B", 5_000, 1, NodeConfig.NO_PARTITION));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            AAA,2,1         | symbol AAA is already listed on line 3
+            TOOLONGNAME,1,1 | must have 1 to 8 characters
+            =1+1,1,1        | must start with a letter or a digit
+            B,10.255,1      | in whole cents from 1.00 up
+            B,"10,25",1     | price '10,25' must be decimal dollars
+            B,1,234.50,1    | the value '1' in column 4 has no header
+            B,,1            | column reference_price is empty
+            B,1             | column weight is empty
+            B,1,-1          | '-1' must be a decimal number
+            B,1,NaN         | 'NaN' must be a decimal number
+            "B,1,1          | a quoted value is not closed
+            """)
+    void shouldRefuseAnInvalidRowWithLineAndCause(String row, String expected) {
+        assertThatThrownBy(() -> readText("title\nsymbol,reference_price,weight\nAAA,1,1\n\n" + row))
+                .isInstanceOf(InputException.class)
+                .hasMessageContainingAll("symbols.csv:5: ", expected);
+    }
+
+    @Test
+    void shouldRefuseAnInvalidHeader() {
+        assertThatThrownBy(() -> readText("title\nsymbol;price\nAAA;1\n"))
+                .hasMessageContainingAll("symbols.csv:2: ", "missing: reference_price");
+        assertThatThrownBy(() -> readText("symbol,reference_price,Symbol\nAAA,1,B\n"))
+                .hasMessageContaining("the column symbol twice");
+    }
+
+    @Test
+    void shouldRefuseAFileWithoutSymbols() {
+        assertThatThrownBy(() -> readText("symbol,reference_price\n")).hasMessageContaining("at least one symbol");
+    }
+
+    @Test
+    void shouldRefuseAnotherEncoding() throws IOException {
+        Path file = Files.writeString(directory.resolve("symbols.csv"), "symbol,reference_price\nAAA,1\n", UTF_16);
+
+        assertThatThrownBy(() -> SymbolsFile.read(file)).hasMessageContaining("not UTF-8");
+    }
+
+    @Test
+    void shouldReadWhatItWrote() {
+        Path file = directory.resolve("symbols.csv");
+        SymbolsFile.write(file, Listings.generate(Listings.DEFAULT_COUNT));
+
+        assertThat(SymbolsFile.read(file)).isEqualTo(Listings.generate(Listings.DEFAULT_COUNT));
+    }
+
+    private List<Listing> readText(String text) throws IOException {
+        return SymbolsFile.read(Files.writeString(directory.resolve("symbols.csv"), text));
+    }
+}

@@ -1,0 +1,43 @@
+package com.wakefield.wex.server;
+
+import com.fasterxml.jackson.jr.ob.JSON;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.transport.Node;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * The body of a node's {@value #PATH} response. It uses Jackson jr, which loads much faster than Jackson's databind.
+ *
+ * @param ready whether the node is caught up and connected, and its event loop is running
+ */
+public record Health(String name, long pid, String dataDirectory, Node.Role role, boolean ready) {
+    public static final String PATH = "/health";
+
+    /** Parses a response, or throws an IOException if {@code json} did not come from a node. */
+    public static Health parseJson(byte[] json) throws IOException {
+        Map<String, Object> fields = JSON.std.mapFrom(json);
+        if (fields != null
+                && fields.get("name") instanceof String name
+                && fields.get("pid") instanceof Number pid
+                && fields.get("data_dir") instanceof String dataDirectory
+                && fields.get("role") instanceof String role
+                && fields.get("ready") instanceof Boolean ready) {
+            return new Health(name, pid.longValue(), dataDirectory, EnumNames.parse(role, Node.Role.values()), ready);
+        }
+        throw new IOException("the response is not a node's health");
+    }
+
+    String formatJson() throws IOException {
+        return JSON.std
+                .composeString()
+                .startObject()
+                .put("name", name)
+                .put("pid", pid)
+                .put("data_dir", dataDirectory)
+                .put("role", EnumNames.format(role))
+                .put("ready", ready)
+                .end()
+                .finish();
+    }
+}

@@ -1,0 +1,97 @@
+package com.wakefield.wex.server;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.CloseHelper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as the whole of this process. */
+public final class NodeServer {
+    /** Precedes the cause in the log of a node that has stopped itself. */
+    public static final String FATAL_ERROR_PREFIX = "fatal error: ";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+    private static final String DATA_LOCK_FILE_NAME = "node.lock";
+
+    private final ClusterDirectory directory;
+    private final NodeConfig nodeConfig;
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    private volatile boolean stopRequested;
+
+    public NodeServer(ClusterDirectory directory, NodeConfig nodeConfig) {
+        this.directory = directory;
+        this.nodeConfig = nodeConfig;
+    }
+
+    /** Runs the node until the JVM shuts down, as on SIGTERM. A failure on any thread halts the process. */
+    public void run() {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopAndWait, "shutdown"));
+        try {
+            runUntilStopped();
+        } catch (IOException | RuntimeException | Error e) {
+            haltProcess(e);
+        }
+        closed.complete(true);
+    }
+
+    /** Closes resources only after a clean stop: closing could flush the state of a node with a broken invariant. */
+    private void runUntilStopped() throws IOException {
+        String name = nodeConfig.name();
+        Path dataDirectory = directory.getDataDirectory(nodeConfig);
+        PidFile pidFile = PidFile.acquire(directory.getPidFile(nodeConfig), "node name " + name);
+        PidFile dataLock =
+                PidFile.acquire(dataDirectory.resolve(DATA_LOCK_FILE_NAME), "data directory " + dataDirectory);
+        ClusterConfig config = directory.loadConfig();
+        long spinNs = SpinPolicy.chooseSpinNs(
+                config.nodes(), nodeConfig, Runtime.getRuntime().availableProcessors());
+        LOG.info(
+                "starting {}: pid {}, data directory {}, spin {} ns",
+                name,
+                ProcessHandle.current().pid(),
+                dataDirectory,
+                spinNs);
+
+        EventLoop loop = new EventLoop(new SystemPlatform());
+        HealthMonitor monitor = new HealthMonitor(loop, name, dataDirectory);
+        HealthServer healthServer = new HealthServer(nodeConfig.getEndpoint(Service.HTTP), monitor::getHealth);
+        Node node = createNode(loop, new FileSystemDisk(dataDirectory), config);
+        monitor.startSampling(node);
+        // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
+        System.gc();
+        loop.runUntil(() -> stopRequested, spinNs);
+
+        CloseHelper.closeAll(loop, node, healthServer, dataLock, pidFile);
+        LOG.info("stopped {}", name);
+    }
+
+    private Node createNode(EventLoop loop, Disk disk, ClusterConfig config) {
+        throw new UnsupportedOperationException("this build cannot run a " + nodeConfig.kind() + " of a " + config
+                + " in " + disk + " on " + loop.getNetwork());
+    }
+
+    private void stopAndWait() {
+        stopRequested = true;
+        closed.join();
+    }
+
+    private static void haltProcess(Throwable failure) {
+        try {
+            LOG.error("{}{}", FATAL_ERROR_PREFIX, Objects.toString(failure.getMessage(), failure.toString()), failure);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}
