@@ -4,6 +4,10 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.gateway.GatewayNode;
+import com.wakefield.wex.marketdata.PublisherNode;
+import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -78,8 +82,12 @@ public final class NodeServer {
     }
 
     private Node createNode(EventLoop loop, Disk disk, ClusterConfig config) {
-        throw new UnsupportedOperationException("this build cannot run a " + nodeConfig.kind() + " of a " + config
-                + " in " + disk + " on " + loop.getNetwork());
+        return switch (nodeConfig.kind()) {
+            case REPLICA -> new ReplicaNode(loop, disk, config, nodeConfig);
+            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
+            case PUBLISHER -> new PublisherNode(loop, disk, config, nodeConfig);
+            case RELAY -> new RelayNode(loop, config, nodeConfig);
+        };
     }
 
     private void stopAndWait() {
