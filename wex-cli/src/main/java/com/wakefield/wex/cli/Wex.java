@@ -2,6 +2,9 @@ package com.wakefield.wex.cli;
 
 import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
+import com.wakefield.wex.cli.load.LoadCommand;
+import com.wakefield.wex.cli.load.SummaryCommand;
+import com.wakefield.wex.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,6 +21,9 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             ClusterCommand.class,
             NodeCommand.class,
+            LoadCommand.class,
+            SummaryCommand.class,
+            WorkloadCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Wex {

@@ -22,6 +22,11 @@ public final class Prices {
         return price > 0 && price <= MAX_PRICE && (price < UNITS_PER_DOLLAR || price % UNITS_PER_CENT == 0);
     }
 
+    /** Returns the highest valid price that is not above {@code price}, or else the lowest valid price. */
+    public static int roundDown(int price) {
+        return price < UNITS_PER_DOLLAR ? Math.max(price, 1) : Math.min(price - price % UNITS_PER_CENT, MAX_PRICE);
+    }
+
     /**
      * Parses decimal dollars, such as {@code 10.25}. The result is not necessarily {@linkplain #isValid valid}.
      *

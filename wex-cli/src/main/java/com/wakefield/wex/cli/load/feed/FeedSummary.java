@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,18 @@ public record FeedSummary(
                     getPercentileMs(valuesUs, 100));
         }
 
+        private Staleness merge(Staleness other) {
+            return new Staleness(
+                    getLarger(p50, other.p50),
+                    getLarger(p99, other.p99),
+                    getLarger(p999, other.p999),
+                    getLarger(max, other.max));
+        }
+
+        private static @Nullable Double getLarger(@Nullable Double first, @Nullable Double second) {
+            return first == null || (second != null && second > first) ? second : first;
+        }
+
         private static @Nullable Double getPercentileMs(Histogram valuesUs, double percentile) {
             return valuesUs.getTotalCount() == 0 ? null : valuesUs.getValueAtPercentile(percentile) / 1e3;
         }
@@ -71,6 +84,19 @@ public record FeedSummary(
                 all.staleNoticeCount,
                 all.connectionErrorCount,
                 groups);
+    }
+
+    /** Combines two shards. Counts add up, each time is that of the worse shard, and the groups of both are listed. */
+    public FeedSummary merge(FeedSummary other) {
+        return new FeedSummary(
+                subscribers + other.subscribers,
+                stalenessMs.merge(other.stalenessMs),
+                maxCatchUpMs == null || other.maxCatchUpMs == null ? null : Math.max(maxCatchUpMs, other.maxCatchUpMs),
+                laggingBooks + other.laggingBooks,
+                updates + other.updates,
+                staleNotices + other.staleNotices,
+                connectionErrors + other.connectionErrors,
+                Stream.concat(groups.stream(), other.groups.stream()).toList());
     }
 
     @Override

@@ -1,0 +1,91 @@
+package com.wakefield.wex.cli.load;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.MarketRules;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Synthetic traffic: sessions by Zipf's law with exponent 1, and symbols by the weights of their listings. */
+final class ProfileTraffic implements Traffic {
+    /**
+     * Resting orders per message of the peak: deep books that are built before a surge peaks, and barely alter the mix.
+     */
+    private static final double RESTING_ORDER_SHARE = 0.025;
+
+    private static final double MAX_DEFAULT_RESTING_ORDER_COUNT = 2_000_000;
+
+    private final LoadOptions options;
+    private final RateSchedule schedule;
+    private final SyntheticMarket market;
+    private final Map<Account, Double> sessionRates = new LinkedHashMap<>();
+    private final @Nullable Account floodingAccount;
+
+    ProfileTraffic(ClusterConfig config, LoadOptions options) {
+        this.options = options;
+        double rate = requireNonNull(options.rate).doubleValue();
+        schedule = RateSchedule.of(
+                requireNonNull(options.profile), rate, requireNonNull(options.seconds), options.restingOrders);
+        market = new SyntheticMarket(config.listings(), options.hotSymbolRate / rate);
+
+        List<Account> accounts = config.getAccounts(AccessProtocol.NATIVE);
+        int sessionCount = requireNonNullElse(options.sessions, accounts.size());
+        int floodingCount = options.floodRate > 0 ? 1 : 0;
+        LoadOptions.requireRange("--sessions", sessionCount, 1 + floodingCount, accounts.size());
+        int regularCount = sessionCount - floodingCount;
+        double harmonicSum = IntStream.rangeClosed(1, regularCount)
+                .mapToDouble(rank -> 1.0 / rank)
+                .sum();
+        for (int rank = 1; rank <= regularCount; rank++) {
+            sessionRates.put(accounts.get(rank - 1), rate / harmonicSum / rank);
+        }
+        floodingAccount = floodingCount == 0 ? null : accounts.get(regularCount);
+        if (floodingAccount != null) {
+            sessionRates.put(floodingAccount, (double) options.floodRate);
+        }
+    }
+
+    @Override
+    public Map<Account, Double> getSessionRates() {
+        return sessionRates;
+    }
+
+    @Override
+    public TimeRange getPeak() {
+        return schedule.getPeak();
+    }
+
+    @Override
+    public boolean isMeasured(Account account) {
+        return !account.equals(floodingAccount);
+    }
+
+    @Override
+    public RequestSource createSource(List<LoadSession> sessions) {
+        double[] shares = sessions.stream()
+                .mapToDouble(session -> sessionRates.getOrDefault(session.getAccount(), 0.0) / schedule.peakRate())
+                .toArray();
+        double restingOrderCount = options.restingOrders > 0
+                ? (double) options.restingOrders
+                : Math.min(
+                        RESTING_ORDER_SHARE * schedule.getExpectedPeakMessageCount(), MAX_DEFAULT_RESTING_ORDER_COUNT);
+        long seed = options.seed * MarketRules.MAX_SESSION
+                + sessions.get(0).getAccount().session();
+        SplittableRandom random = new SplittableRandom(seed);
+        SyntheticTrader[] traders = new SyntheticTrader[sessions.size()];
+        for (int index = 0; index < traders.length; index++) {
+            int targetOrderCount = (int) Math.round(shares[index] * restingOrderCount);
+            traders[index] = new SyntheticTrader(
+                    sessions.get(index), market, random, targetOrderCount, options.profile == Profile.OVERLOAD);
+        }
+        return new ProfileSource(schedule, traders, shares, random);
+    }
+}

@@ -1,0 +1,139 @@
+package com.wakefield.wex.cli.load;
+
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/** Times and counts the requests of one thread. Another thread may read the counts and drain the histograms. */
+@SuppressWarnings("EnumOrdinal") // The ordinals index private arrays.
+final class RequestMeter {
+    private final TimeRange peak;
+    private final AckGapTracker[] gapTrackers;
+    private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
+    private final SingleWriterRecorder[] recorders = new SingleWriterRecorder[Series.values().length];
+    private final Histogram[] intervalHistograms = new Histogram[Series.values().length];
+    private long startNs;
+    private long lastReportNs;
+    private long lastPeakSendNs;
+
+    /** A request is in {@link #SEND_LAG}, and its latency is in exactly one of the others. */
+    enum Series {
+        SEND_LAG,
+        OFF_PEAK,
+        PEAK_ORDERS,
+        PEAK_CANCELS
+    }
+
+    RequestMeter(TimeRange peak, List<AckGapTracker> gapTrackers) {
+        this.peak = peak;
+        this.gapTrackers = gapTrackers.toArray(AckGapTracker[]::new);
+        for (int index = 0; index < recorders.length; index++) {
+            recorders[index] = Latencies.createRecorder();
+            intervalHistograms[index] = recorders[index].getIntervalHistogram();
+        }
+    }
+
+    /** Returns the monotonic time to which intended send times are relative. */
+    long getStartNs() {
+        return startNs;
+    }
+
+    void setStartNs(long startNs) {
+        this.startNs = startNs;
+    }
+
+    long getLastReportNs() {
+        return lastReportNs;
+    }
+
+    /** Returns the time from the start of the peak until its last request was sent. */
+    long getPeakSendDurationNs() {
+        return lastPeakSendNs - startNs - peak.startNs();
+    }
+
+    long getCount(Counter counter) {
+        return counts.getOpaque(counter.ordinal());
+    }
+
+    long getPendingCount() {
+        return getCount(Counter.SENT) - getCount(Counter.ANSWERED) - getCount(Counter.UNANSWERED);
+    }
+
+    /** Adds the values of {@code series} since the previous call to {@code target}. */
+    void drainSeries(Series series, Histogram target) {
+        int index = series.ordinal();
+        intervalHistograms[index] = recorders[index].getIntervalHistogram(intervalHistograms[index]);
+        target.add(intervalHistograms[index]);
+    }
+
+    void onSend(boolean measured, long intendedTimeNs, int partition, long nowNs) {
+        incrementCount(Counter.SENT);
+        recordValue(Series.SEND_LAG, Latencies.toMicros(nowNs - startNs - intendedTimeNs));
+        if (measured && peak.contains(intendedTimeNs)) {
+            lastPeakSendNs = nowNs;
+        }
+        if (partition >= 0) {
+            gapTrackers[partition].onSend(nowNs);
+        }
+    }
+
+    void onReport(ReportDecoder report, boolean isDropCopy, long nowNs) {
+        lastReportNs = nowNs;
+        if (report.reportType() == ReportType.FILLED && !isDropCopy) {
+            incrementCount(Counter.FILLS);
+        }
+    }
+
+    void onAnswer(boolean measured, PendingRequests request, ReportDecoder answer, long nowNs) {
+        incrementCount(Counter.ANSWERED);
+        Series series = selectSeries(measured, request);
+        ReportType type = answer.reportType();
+        if (type == ReportType.BUSY || type == ReportType.UNAVAILABLE) {
+            incrementCount(Counter.BUSY);
+            if (request.isCancel()) {
+                incrementCount(Counter.CANCELS_REFUSED);
+            }
+            recordRefusal(series, request, nowNs);
+            return;
+        }
+        recordValue(series, Latencies.toMicros(nowNs - startNs - request.getIntendedTimeNs()));
+        if (type == ReportType.REJECTED || type == ReportType.DUPLICATE || type == ReportType.NOT_OPEN) {
+            incrementCount(Counter.WITHOUT_EFFECT);
+        } else if (series != Series.OFF_PEAK) {
+            incrementCount(Counter.EFFECTIVE_AT_PEAK);
+        }
+        if (answer.reportSequence() != 0) {
+            gapTrackers[answer.partition()].onAck(nowNs);
+        }
+    }
+
+    void onTimeout(boolean measured, PendingRequests request, long nowNs) {
+        incrementCount(Counter.UNANSWERED);
+        recordRefusal(selectSeries(measured, request), request, nowNs);
+    }
+
+    private void recordRefusal(Series series, PendingRequests request, long nowNs) {
+        recordValue(series, Latencies.INFINITE_US);
+        if (request.getPartition() >= 0) {
+            gapTrackers[request.getPartition()].onRefusal(nowNs);
+        }
+    }
+
+    private Series selectSeries(boolean measured, PendingRequests request) {
+        if (!measured || !peak.contains(request.getIntendedTimeNs())) {
+            return Series.OFF_PEAK;
+        }
+        return request.isCancel() ? Series.PEAK_CANCELS : Series.PEAK_ORDERS;
+    }
+
+    private void recordValue(Series series, long valueUs) {
+        recorders[series.ordinal()].recordValue(valueUs);
+    }
+
+    private void incrementCount(Counter counter) {
+        counts.setOpaque(counter.ordinal(), counts.getPlain(counter.ordinal()) + 1);
+    }
+}
