@@ -91,6 +91,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(Peer.HEARTBEAT_INTERVAL_NS);
     }
 
+    /** Returns the highest epoch that this replica has adopted. */
+    public long getEpoch() {
+        return state.getEpoch();
+    }
+
     /** Returns the role in the replica protocol. */
     public ReplicaRole getRole() {
         return state.getRole();

@@ -30,6 +30,15 @@ public final class SimulatedHost {
         return name;
     }
 
+    /** Starts a process with an empty event loop. Powers the host on if it is off. */
+    public SimulatedProcess startProcess() {
+        powered = true;
+        SimulatedProcess process = new SimulatedProcess(simulation, this);
+        processes.add(process);
+        process.addExitHook(() -> processes.remove(process));
+        return process;
+    }
+
     /** Returns the directory {@code directoryName}, which outlives processes, and creates it on first use. */
     public SimulatedDisk getDisk(String directoryName) {
         return disks.computeIfAbsent(directoryName, key -> new SimulatedDisk(simulation, name + ":" + key));
@@ -42,7 +51,7 @@ public final class SimulatedHost {
     public void losePower() {
         powered = false;
         powerLossCount++;
-        List.copyOf(processes).forEach(SimulatedProcess::crash);
+        crashProcesses();
         disks.values().forEach(SimulatedDisk::losePower);
     }
 
@@ -63,12 +72,8 @@ public final class SimulatedHost {
         return powerLossCount;
     }
 
-    SimulatedProcess startProcess() {
-        powered = true;
-        SimulatedProcess process = new SimulatedProcess(simulation, this);
-        processes.add(process);
-        process.addExitHook(() -> processes.remove(process));
-        return process;
+    void crashProcesses() {
+        List.copyOf(processes).forEach(SimulatedProcess::crash);
     }
 
     void wakeProcesses() {

@@ -90,16 +90,23 @@ public final class SimulatedProcess {
     public void crash() {
         if (alive) {
             alive = false;
-            platform.getNetwork().closeAll();
+            platform.getNetwork().closeChannels(SimulatedChannel.class);
             if (simulation.getCurrentProcess() != this) {
                 runExitHooks();
             }
         }
     }
 
-    /** Crashes the process just before its {@code callCount}th next socket write or disk modification. */
+    /**
+     * Crashes the process just before its {@code callCount}th next socket write or disk modification; 0 means never.
+     */
     public void crashAtSystemCall(int callCount) {
         systemCallsUntilCrash = callCount;
+    }
+
+    /** Frees the process's ports without its knowledge, as if its address had moved to another machine. */
+    public void closeListeners() {
+        platform.getNetwork().closeChannels(SimulatedListener.class);
     }
 
     /** Stops all threads like SIGSTOP. The host still accepts connections and buffers their input. */

@@ -74,7 +74,7 @@ final class SimulatedSelector implements Network {
         channels.remove(channel);
     }
 
-    void closeAll() {
-        List.copyOf(channels).forEach(SimulatedChannel::close);
+    void closeChannels(Class<? extends SimulatedChannel> type) {
+        channels.stream().filter(type::isInstance).toList().forEach(SimulatedChannel::close);
     }
 }

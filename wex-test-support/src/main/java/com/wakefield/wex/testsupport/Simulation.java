@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A discrete-event simulation of hosts, their processes and disks, and the network between them. Everything runs on the
  * calling thread, and the seed determines the whole run.
  */
-public final class Simulation {
+public final class Simulation implements AutoCloseable {
     private record Event(long timeNs, long sequence, Runnable action) implements Comparable<Event> {
         @Override
         public int compareTo(Event other) {
@@ -37,11 +37,6 @@ public final class Simulation {
         return nowNs;
     }
 
-    /** Returns the number of events scheduled so far. */
-    public long getEventCount() {
-        return eventCount;
-    }
-
     public SplittableRandom getRandom() {
         return random;
     }
@@ -55,7 +50,7 @@ public final class Simulation {
         return hosts.computeIfAbsent(hostName, name -> new SimulatedHost(this, name));
     }
 
-    /** Starts a process with an empty event loop. Powers the host on if it is off. */
+    /** Calls {@link SimulatedHost#startProcess} on the host {@code hostName}. */
     public SimulatedProcess startProcess(String hostName) {
         return getHost(hostName).startProcess();
     }
@@ -105,6 +100,12 @@ public final class Simulation {
     /** Returns the process whose code is running, or null if the caller is test code. */
     public @Nullable SimulatedProcess getCurrentProcess() {
         return currentProcess;
+    }
+
+    /** Ends every process, which runs its exit hooks. */
+    @Override
+    public void close() {
+        hosts.values().forEach(SimulatedHost::crashProcesses);
     }
 
     void setCurrentProcess(@Nullable SimulatedProcess process) {

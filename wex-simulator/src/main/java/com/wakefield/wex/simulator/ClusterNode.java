@@ -1,0 +1,135 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.gateway.GatewayNode;
+import com.wakefield.wex.marketdata.PublisherNode;
+import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.ReplicaStoppedException;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedHost;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one production node of a {@link SimulatedCluster}. */
+final class ClusterNode extends SupervisedProcess {
+    private enum DataState {
+        INTACT,
+        DAMAGED,
+        REPAIRING
+    }
+
+    private final SimulatedCluster cluster;
+    private NodeConfig config;
+    private @Nullable Node node;
+    private DataState dataState = DataState.INTACT;
+
+    ClusterNode(SimulatedCluster cluster, SimulatedHost host, NodeConfig config) {
+        super(host);
+        this.cluster = cluster;
+        this.config = config;
+    }
+
+    NodeConfig getConfig() {
+        return config;
+    }
+
+    SimulatedDisk getDisk() {
+        return getHost().getDisk("generation-" + config.generation());
+    }
+
+    boolean isReady() {
+        return node != null && node.isReady();
+    }
+
+    boolean hasRole(Node.Role role) {
+        return node != null && node.getRole() == role;
+    }
+
+    /** Records that data was lost or corrupted. The mark remains until a later process is ready. */
+    void markDamaged() {
+        dataState = DataState.DAMAGED;
+    }
+
+    boolean isDamaged() {
+        return dataState != DataState.INTACT;
+    }
+
+    /**
+     * Gives the node's address to a machine with an empty disk and the next generation.
+     *
+     * @return the process of the replaced machine, paused and with its connections open
+     */
+    SimulatedProcess replaceMachine() {
+        SimulatedProcess replaced = detachProcess();
+        replaced.pause();
+        replaced.closeListeners();
+        node = null;
+        markDamaged();
+        config = SimulatedCluster.placeOnOwnHost(config, config.generation() + 1);
+        start();
+        return replaced;
+    }
+
+    @Override
+    void onStart(SimulatedProcess process) {
+        process.setFailureHandler(this::onFailure);
+        if (!isCurrent(process)) {
+            return;
+        }
+        Node started = createNode(process.getLoop());
+        node = started;
+        if (isDamaged()) {
+            dataState = DataState.REPAIRING;
+        }
+        Runnable invariantCheck = started instanceof ReplicaNode replicaNode
+                ? cluster.getMonitor(config.partition()).createCheck(getName(), replicaNode.getReplica())
+                : () -> {};
+        process.setIterationListener(() -> {
+            invariantCheck.run();
+            if (dataState == DataState.REPAIRING && isReady()) {
+                dataState = DataState.INTACT;
+            }
+        });
+        process.addExitHook(() -> {
+            invariantCheck.run();
+            started.close();
+            if (node == started) {
+                node = null;
+            }
+        });
+    }
+
+    private Node createNode(EventLoop loop) {
+        ClusterConfig clusterConfig = cluster.getConfig();
+        return switch (config.kind()) {
+            case REPLICA ->
+                new ReplicaNode(
+                        loop,
+                        getDisk(),
+                        clusterConfig,
+                        config,
+                        cluster.getParameters().logSizes());
+            case GATEWAY -> new GatewayNode(loop, clusterConfig, config);
+            case PUBLISHER -> new PublisherNode(loop, getDisk(), clusterConfig, config);
+            case RELAY -> new RelayNode(loop, clusterConfig, config);
+        };
+    }
+
+    /** Within the fault model, a node may stop by itself for only two reasons. */
+    private void onFailure(RuntimeException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (message.contains(SimulatedDisk.DISK_FULL_MESSAGE)) {
+            RunLog.record(getName(), "stopped: the disk is full");
+        } else if (failure instanceof ReplicaStoppedException
+                && message.contains("has been replaced")
+                && config.generation() > 1) {
+            RunLog.record(getName(), "stopped: the machine has been replaced");
+        } else {
+            throw new AssertionError(getName() + " failed: " + failure, failure);
+        }
+    }
+}

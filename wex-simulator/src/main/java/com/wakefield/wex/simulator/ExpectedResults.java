@@ -1,0 +1,71 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.checker.reference.ReferenceExchange;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * What the reference book derives from the entries that one partition has saved so far. It checks reports at the moment
+ * of their arrival and across restarts of a client, which the history checker cannot do.
+ */
+final class ExpectedResults {
+    private record OrderKey(int session, long orderId) {}
+
+    private final ReferenceExchange exchange = new ReferenceExchange(this::onExpectedReport);
+    private final Frame input = new Frame();
+    private final Long2LongHashMap lastReportSequencesBySession = new Long2LongHashMap(0);
+    private final Map<OrderKey, Long> effectiveRequestIds = new HashMap<>();
+    private final Map<OrderKey, Long> busyRequestIds = new HashMap<>();
+
+    void applyEntry(LogRecord entry) {
+        entry.forEachInput(input, exchange);
+    }
+
+    long getLastReportSequence(int session) {
+        return lastReportSequencesBySession.get(session);
+    }
+
+    long getSymbolSequence(long symbol) {
+        ReferenceBook book = exchange.findBook(symbol);
+        return book == null ? 0 : book.getSymbolSequence();
+    }
+
+    boolean hasUnfinishedMassCancel() {
+        return exchange.hasUnfinishedMassCancel();
+    }
+
+    void checkReceivedReport(ReportDecoder report) {
+        if (report.reportSequence() > getLastReportSequence(report.session())) {
+            throw new AssertionError("a client received a report that no saved entry explains: " + report);
+        }
+        if (report.reportType() == ReportType.BUSY) {
+            OrderKey key = new OrderKey(report.session(), report.orderId());
+            busyRequestIds.merge(key, report.requestId(), Math::max);
+            checkBusyIsFinal(key);
+        }
+    }
+
+    private void onExpectedReport(ReportDecoder report) {
+        lastReportSequencesBySession.put(report.session(), report.reportSequence());
+        if (report.reportType() == ReportType.ACCEPTED || report.reportType() == ReportType.REPLACED) {
+            OrderKey key = new OrderKey(report.session(), report.orderId());
+            if (effectiveRequestIds.put(key, report.requestId()) != null) {
+                throw new AssertionError(key + " took effect twice");
+            }
+            checkBusyIsFinal(key);
+        }
+    }
+
+    /** BUSY covers every copy sent up to the refused one. Request IDs increase across the clients of a session. */
+    private void checkBusyIsFinal(OrderKey key) {
+        if (effectiveRequestIds.getOrDefault(key, Long.MAX_VALUE) <= busyRequestIds.getOrDefault(key, 0L)) {
+            throw new AssertionError(key + " was answered with BUSY and took effect");
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package com.wakefield.wex.simulator;
+
+/** The kinds of fault that a {@link FaultInjector} applies. */
+enum Fault {
+    CRASH(Target.ANY),
+    CRASH_AT_SYSTEM_CALL(Target.ANY),
+    PAUSE(Target.ANY),
+    POWER_LOSS(Target.ANY),
+    BLOCK_LINKS(Target.ANY),
+    SLOW_LINKS(Target.ANY),
+    LOSSY_LINKS(Target.ANY),
+    CLOCK_JUMP(Target.NODE),
+    EMPTY_DISK(Target.NODE),
+    OLD_DISK(Target.NODE),
+    BIT_FLIP(Target.NODE),
+    FULL_DISK(Target.NODE),
+    SLOW_DISK(Target.NODE),
+    REPLICA_SET_CRASH(Target.REPLICA),
+    REPLICA_SET_POWER_LOSS(Target.REPLICA),
+    REPLACE_MACHINE(Target.REPLICA),
+    STANDBY_LOGIN(Target.TRADER),
+    RETRY_STORM(Target.TRADER),
+    OVERLOAD(Target.TRADER),
+    LARGE_MASS_CANCEL(Target.TRADER);
+
+    /** What a fault can be applied to. */
+    enum Target {
+        ANY,
+        NODE,
+        REPLICA,
+        TRADER
+    }
+
+    private final Target target;
+
+    Fault(Target target) {
+        this.target = target;
+    }
+
+    Target getTarget() {
+        return target;
+    }
+}

@@ -1,0 +1,126 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.StreamPosition;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A member's trading session or drop copy, across the client processes that log in to it. */
+final class Member extends SupervisedProcess {
+    private final SimulatedCluster cluster;
+    private final Account account;
+    private final RandomGenerator random;
+    private final RequestGenerator generator;
+    private final List<RecordedSession> sessions = new ArrayList<>();
+    private final long[] lastAcceptedOrderIds;
+    private @Nullable SimulatedProcess sessionProcess;
+    private ReportListener reportListener = report -> {};
+
+    Member(SimulatedCluster cluster, Account account) {
+        super(cluster.getSimulation().getHost(account.credentials().username()));
+        this.cluster = cluster;
+        this.account = account;
+        this.random = cluster.getSimulation().getRandom().split();
+        this.generator = new RequestGenerator(random, cluster.getListings());
+        this.lastAcceptedOrderIds = new long[cluster.getMonitors().size()];
+    }
+
+    RequestGenerator getGenerator() {
+        return generator;
+    }
+
+    /** Returns the session of each process so far, oldest first. */
+    List<RecordedSession> getSessions() {
+        return sessions;
+    }
+
+    long getLastAcceptedOrderId(int partition) {
+        return lastAcceptedOrderIds[partition];
+    }
+
+    void setReportListener(ReportListener listener) {
+        reportListener = listener;
+    }
+
+    /** Sends {@code request} from the current process. Without one, the request is dropped. */
+    void send(RequestDecoder request) {
+        if (hasSession()) {
+            RecordedSession session = getNewestSession();
+            getProcess().execute(() -> session.send(request));
+        }
+    }
+
+    /** Returns whether every request is answered and every report of the saved entries has arrived. */
+    boolean isCaughtUp() {
+        if (!hasSession()) {
+            return false;
+        }
+        TradingSession session = getNewestSession().getSession();
+        List<StreamPosition> positions = session.getStreamPositions();
+        return session.isLoggedIn()
+                && session.getUnansweredCount() == 0
+                && positions.size() == cluster.getMonitors().size()
+                && positions.stream().allMatch(this::isEndOfStream);
+    }
+
+    @Override
+    void onStart(SimulatedProcess process) {
+        if (!isCurrent(process)) {
+            return;
+        }
+        boolean resumes = !sessions.isEmpty() && random.nextBoolean();
+        SessionOptions options = new SessionOptions(
+                cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
+                account.credentials(),
+                SimulatedCluster.TRADING_DAY,
+                random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
+                resumes ? getNewestSession().getSession().getStreamPositions() : List.of());
+        String historyName = getName() + "#" + sessions.size();
+        sessions.add(new RecordedSession(process, historyName, account.session(), options, this::onReport));
+        sessionProcess = process;
+        process.setFailureHandler(failure -> onFailure(historyName, failure));
+    }
+
+    private boolean hasSession() {
+        return sessionProcess != null && isCurrent(sessionProcess);
+    }
+
+    private RecordedSession getNewestSession() {
+        return sessions.get(sessions.size() - 1);
+    }
+
+    private boolean isEndOfStream(StreamPosition position) {
+        ExpectedResults expected = cluster.getMonitor(position.partition()).getExpectedResults();
+        return position.lastReportSequence() == expected.getLastReportSequence(position.session());
+    }
+
+    private void onReport(ReportDecoder report) {
+        cluster.getMonitor(report.partition()).getExpectedResults().checkReceivedReport(report);
+        RunLog.count(report.reportType().name());
+        if (report.reportType() == ReportType.ACCEPTED) {
+            lastAcceptedOrderIds[report.partition()] = report.orderId();
+        }
+        reportListener.onReport(report);
+    }
+
+    /** A delayed login of an earlier process can also take the session from a later one, which then starts again. */
+    private void onFailure(String historyName, RuntimeException failure) {
+        if (sessions.size() == 1 || !String.valueOf(failure.getMessage()).contains("another login took over")) {
+            throw new AssertionError(historyName + " failed: " + failure, failure);
+        }
+        RunLog.record(historyName, "client: superseded by another login");
+        start();
+    }
+}

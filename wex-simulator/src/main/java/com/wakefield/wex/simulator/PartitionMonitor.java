@@ -1,0 +1,154 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks the replication invariants of one replica set after every event loop iteration of a replica. It maintains the
+ * <i>saved journal</i>: every entry that any replica has ever applied, which may only grow.
+ */
+final class PartitionMonitor {
+    private static final int REQUIRED_COPY_COUNT = 2;
+
+    private final List<ClusterNode> replicas;
+    private final LogSizes logSizes;
+    private final JournalIndex savedJournal = new JournalIndex();
+    private final ExpectedResults expectedResults = new ExpectedResults();
+    private final Map<Long, ReplicaCheck> primariesByEpoch = new HashMap<>();
+    private final Map<Long, Long> stateHashesByPosition = new HashMap<>();
+    private final RecordBuffer entries = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+    private Runnable transitionListener = () -> {};
+
+    PartitionMonitor(List<ClusterNode> replicas, LogSizes logSizes) {
+        this.replicas = replicas;
+        this.logSizes = logSizes;
+    }
+
+    List<ClusterNode> getReplicas() {
+        return replicas;
+    }
+
+    ExpectedResults getExpectedResults() {
+        return expectedResults;
+    }
+
+    JournalEnd getSavedEnd() {
+        return savedJournal.getEnd();
+    }
+
+    /** Runs {@code listener} whenever a replica changes its role or epoch. */
+    void setTransitionListener(Runnable listener) {
+        transitionListener = listener;
+    }
+
+    /** Returns the check to run after each iteration of the process that has just created {@code replica}. */
+    Runnable createCheck(String name, Replica<?> replica) {
+        return new ReplicaCheck(name, replica);
+    }
+
+    /** Adds the entries up to {@code end} to the saved journal. They must be in two journal files at this moment. */
+    private void extendSavedJournal(String applierName, JournalEnd end) {
+        long startPosition = savedJournal.getEndPosition();
+        int copyCount = 0;
+        for (ClusterNode replica : replicas) {
+            if (loadEntries(replica, startPosition, end)) {
+                saveLoadedEntries(startPosition, end.position());
+                copyCount++;
+            } else if (replica.isDamaged()) {
+                // It may have held the second copy when it was counted.
+                copyCount++;
+            }
+        }
+        if (copyCount < REQUIRED_COPY_COUNT) {
+            throw new AssertionError(applierName + " applied entries that are not in two journals: from position "
+                    + startPosition + " to " + end);
+        }
+    }
+
+    private boolean loadEntries(ClusterNode replica, long startPosition, JournalEnd end) {
+        try (SegmentFiles files = new SegmentFiles(replica.getDisk(), LogKind.JOURNAL, logSizes)) {
+            int length = entries.load(files, startPosition, end.position());
+            long lastEpoch = 0;
+            for (int offset = 0;
+                    offset < length;
+                    offset += entries.getRecord(offset).getLength()) {
+                lastEpoch = entries.getRecord(offset).getEpoch();
+            }
+            return end.equals(new JournalEnd(lastEpoch, startPosition + length));
+        }
+    }
+
+    private void saveLoadedEntries(long startPosition, long endPosition) {
+        while (savedJournal.getEndPosition() < endPosition) {
+            LogRecord entry = entries.getRecord((int) (savedJournal.getEndPosition() - startPosition));
+            if (!savedJournal.add(entry)) {
+                throw new AssertionError("saved entries were replaced before position " + entry.getPosition());
+            }
+            expectedResults.applyEntry(entry);
+        }
+    }
+
+    /** The checks of one replica process. */
+    private final class ReplicaCheck implements Runnable {
+        private final String name;
+        private final Replica<?> replica;
+        private ReplicaRole role = ReplicaRole.RECOVERING;
+        private long epoch;
+        private long appliedPosition;
+
+        ReplicaCheck(String name, Replica<?> replica) {
+            this.name = name;
+            this.replica = replica;
+        }
+
+        @Override
+        public void run() {
+            if (replica.getAppliedPosition() != appliedPosition) {
+                checkAppliedEntries();
+            }
+            if (replica.getRole() != role || replica.getEpoch() != epoch) {
+                role = replica.getRole();
+                epoch = replica.getEpoch();
+                checkSinglePrimary();
+                transitionListener.run();
+            }
+        }
+
+        private void checkSinglePrimary() {
+            if (role == ReplicaRole.PRIMARY) {
+                ReplicaCheck other = primariesByEpoch.put(epoch, this);
+                if (other != null) {
+                    throw new AssertionError("epoch " + epoch + " has two primaries: " + other.name + " and " + name);
+                }
+            }
+        }
+
+        private void checkAppliedEntries() {
+            JournalEnd appliedEnd = new JournalEnd(replica.getAppliedEpoch(), replica.getAppliedPosition());
+            if (appliedEnd.position() < appliedPosition) {
+                throw new AssertionError(name + " rolled back from position " + appliedPosition + " to " + appliedEnd);
+            }
+            appliedPosition = appliedEnd.position();
+            if (appliedPosition > savedJournal.getEndPosition()) {
+                extendSavedJournal(name, appliedEnd);
+            }
+            if (!savedJournal.contains(appliedEnd)) {
+                throw new AssertionError(name + " applied other entries than the saved ones, up to " + appliedEnd);
+            }
+            long stateHash = replica.getStateMachine().getStateHash();
+            if (stateHashesByPosition.computeIfAbsent(appliedPosition, position -> stateHash) != stateHash) {
+                throw new AssertionError(name + " has a different state hash at " + appliedEnd);
+            }
+        }
+    }
+}

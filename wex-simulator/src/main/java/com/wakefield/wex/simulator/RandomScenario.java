@@ -1,0 +1,137 @@
+package com.wakefield.wex.simulator;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The run of one seed: random load and faults, then recovery and verification. Each seed uses only a random subset of
+ * the fault kinds (swarm testing), because some kinds keep the cluster out of the states in which others do harm.
+ */
+final class RandomScenario {
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final SimulatedExchange exchange;
+    private final FaultInjector injector;
+    private final List<Fault> weightedFaults = new ArrayList<>();
+    private boolean active = true;
+    private int remainingTransitionFaultCount;
+
+    private RandomScenario(Simulation simulation, SimulatedExchange exchange) {
+        this.simulation = simulation;
+        this.random = simulation.getRandom();
+        this.exchange = exchange;
+        this.injector = new FaultInjector(exchange);
+        for (Fault fault : Fault.values()) {
+            int maxWeight = fault.getTarget() == Fault.Target.ANY ? 8 : 2;
+            weightedFaults.addAll(Collections.nCopies(random.nextBoolean() ? 1 + random.nextInt(maxWeight) : 0, fault));
+        }
+        weightedFaults.add(Fault.CRASH);
+    }
+
+    /**
+     * Runs {@code seed} and records its events in {@code log}.
+     *
+     * @throws AssertionError if an invariant is violated
+     */
+    static void runSeed(long seed, RunLog log) {
+        Simulation simulation = new Simulation(seed);
+        RunParameters parameters = RunParameters.draw(simulation.getRandom());
+        log.capture(simulation, () -> {
+            RunLog.trace("simulator", parameters);
+            try (SimulatedExchange exchange = new SimulatedExchange(simulation, parameters)) {
+                new RandomScenario(simulation, exchange).runLoadAndFaults();
+                RunLog.trace("simulator", "load and faults have ended");
+                exchange.verify();
+            }
+        });
+    }
+
+    private void runLoadAndFaults() {
+        long durationNs = simulation.drawLogUniform(MILLISECONDS.toNanos(500), MILLISECONDS.toNanos(5_000));
+        repeatRandomly(durationNs / simulation.drawLogUniform(50, 1_000), this::sendRequests);
+        repeatRandomly(durationNs / simulation.drawLogUniform(4, 50), this::injectFault);
+        repeatRandomly(durationNs / 20, () -> injector.saveDiskImage(drawNode()));
+        remainingTransitionFaultCount = Choices.pick(random, List.of(0, 10, 40));
+        for (PartitionMonitor monitor : exchange.getCluster().getMonitors()) {
+            monitor.setTransitionListener(() -> onReplicaTransition(monitor.getReplicas()));
+        }
+        simulation.runFor(Duration.ofNanos(durationNs));
+        active = false;
+        injector.undoAll();
+    }
+
+    /** Runs {@code action} at the times of a Poisson process. */
+    private void repeatRandomly(long meanIntervalNs, Runnable action) {
+        scheduleWhileActive((long) (-meanIntervalNs * StrictMath.log(1 - random.nextDouble())), () -> {
+            action.run();
+            repeatRandomly(meanIntervalNs, action);
+        });
+    }
+
+    private void scheduleWhileActive(long delayNs, Runnable action) {
+        simulation.schedule(delayNs, () -> {
+            if (active) {
+                action.run();
+            }
+        });
+    }
+
+    private void sendRequests() {
+        Member trader = Choices.pick(random, exchange.getTraders());
+        for (long count = simulation.drawLogUniform(1, 10); count > 0; count--) {
+            trader.send(trader.getGenerator().drawRequest());
+        }
+    }
+
+    private void injectFault() {
+        Fault fault = Choices.pick(random, weightedFaults);
+        SupervisedProcess target = switch (fault.getTarget()) {
+            case ANY -> random.nextInt(4) == 0 ? Choices.pick(random, exchange.getProcesses()) : drawNode();
+            case NODE -> drawNode();
+            case REPLICA -> drawReplica();
+            case TRADER -> Choices.pick(random, exchange.getTraders());
+        };
+        injectWithRequestsInFlight(fault, target, MILLISECONDS.toNanos(1));
+    }
+
+    /** Elections and recoveries last about a millisecond, so faults at uniformly random times would rarely hit one. */
+    private void onReplicaTransition(List<ClusterNode> replicas) {
+        Fault fault = Choices.pick(random, weightedFaults);
+        if (active
+                && remainingTransitionFaultCount > 0
+                && fault.getTarget() != Fault.Target.TRADER
+                && random.nextInt(4) == 0) {
+            remainingTransitionFaultCount--;
+            injectWithRequestsInFlight(fault, Choices.pick(random, replicas), MILLISECONDS.toNanos(5));
+        }
+    }
+
+    private void injectWithRequestsInFlight(Fault fault, SupervisedProcess target, long maxDelayNs) {
+        sendRequests();
+        long delayNs = simulation.drawLogUniform(MICROSECONDS.toNanos(20), maxDelayNs);
+        scheduleWhileActive(delayNs, () -> injector.inject(fault, target));
+    }
+
+    private ClusterNode drawNode() {
+        return random.nextBoolean()
+                ? drawReplica()
+                : Choices.pick(random, exchange.getCluster().getNodes());
+    }
+
+    private ClusterNode drawReplica() {
+        List<ClusterNode> replicas = exchange.getCluster().getNodes(NodeKind.REPLICA);
+        List<ClusterNode> primaries = replicas.stream()
+                .filter(node -> node.hasRole(Node.Role.PRIMARY))
+                .toList();
+        return Choices.pick(random, primaries.isEmpty() || random.nextInt(3) > 0 ? replicas : primaries);
+    }
+}

@@ -1,0 +1,80 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.checker.history.MemoryHistory;
+import com.wakefield.wex.client.SessionListener;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Clock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The production {@link TradingSession} of one client process, with the history of what it sent and received. */
+final class RecordedSession implements SessionListener {
+    private final int sessionNumber;
+    private final Clock clock;
+    private final MemoryHistory history;
+    private final ReportListener listener;
+    private final TradingSession session;
+    private final UnsafeBuffer sentRequest = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
+
+    RecordedSession(
+            SimulatedProcess process,
+            String historyName,
+            int sessionNumber,
+            SessionOptions options,
+            ReportListener listener) {
+        this.sessionNumber = sessionNumber;
+        this.clock = process.getLoop().getClock();
+        this.history = new MemoryHistory(historyName);
+        this.listener = listener;
+        this.session = new TradingSession(process.getLoop(), options, this);
+    }
+
+    TradingSession getSession() {
+        return session;
+    }
+
+    MemoryHistory getHistory() {
+        return history;
+    }
+
+    void send(RequestDecoder request) {
+        Requests.copy(request, new RequestEncoder().wrap(sentRequest, 0)).requestId(session.send(request));
+        RequestDecoder sent = new RequestDecoder().wrap(sentRequest, 0);
+        RunLog.trace(history.getName(), sent);
+        history.getWriter().recordRequest(sessionNumber, sent, clock.getWallClockNs());
+    }
+
+    @Override
+    public void onReport(ReportDecoder report) {
+        RunLog.trace(history.getName(), report);
+        history.getWriter().recordReport(sessionNumber, report, clock.getWallClockNs());
+        listener.onReport(report);
+    }
+
+    @Override
+    public void onStreamOpened(StreamOpenedDecoder stream) {
+        RunLog.trace(history.getName(), stream);
+        history.getWriter().recordStreamOpened(sessionNumber, stream, clock.getWallClockNs());
+    }
+
+    @Override
+    public void onLogin() {
+        RunLog.record(history.getName(), "client: logged in");
+    }
+
+    @Override
+    public void onDisconnect(String cause) {
+        RunLog.record(history.getName(), "client: disconnected from {}", cause);
+        // The library recovers from a gap in a stream by reconnecting, which would hide the gateway's bug.
+        if (cause.contains("does not follow")) {
+            throw new AssertionError(history.getName() + " disconnected from " + cause);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Creates the requests of one session. It outlives the session's processes, like a member's order database. */
+final class RequestGenerator {
+    static final int MID_PRICE = 100_000;
+
+    private static final int TICK = 100;
+    private static final int RECENT_REQUEST_COUNT = 16;
+    private static final long UNLISTED_SYMBOL = Symbols.encode("UNLISTED");
+
+    private final RandomGenerator random;
+    private final List<Long> symbols;
+    private final List<RequestDecoder> enteredOrders = new ArrayList<>();
+    private final List<RequestDecoder> requestsWithOrderId = new ArrayList<>();
+
+    RequestGenerator(RandomGenerator random, List<Listing> listings) {
+        this.random = random;
+        this.symbols = listings.stream()
+                .map(listing -> Symbols.encode(listing.symbol()))
+                .toList();
+    }
+
+    RequestDecoder createLimitOrder(long symbol, Side side, int quantity, int price, TimeInForce timeInForce) {
+        return finishRequest(startRequest(Action.ENTER, symbol)
+                .side(side)
+                .quantity(quantity)
+                .price(price)
+                .timeInForce(timeInForce));
+    }
+
+    /** Creates a cancel that lowers the total quantity of {@code order} to {@code totalQuantity}. */
+    RequestDecoder createCancel(RequestDecoder order, int totalQuantity) {
+        return finishRequest(startRequest(Action.CANCEL, order.symbol())
+                .firstOrderId(order.orderId())
+                .quantity(totalQuantity));
+    }
+
+    RequestDecoder createMassCancel(long symbol) {
+        return finishRequest(startRequest(Action.MASS_CANCEL, symbol));
+    }
+
+    /** Returns up to {@code count} of the newest requests that have an order ID, to be sent again. */
+    List<RequestDecoder> getRecentRequests(int count) {
+        return getSuffix(requestsWithOrderId, count);
+    }
+
+    /** Draws from a mix of every action, with some invalid requests and some retries. */
+    RequestDecoder drawRequest() {
+        int percentile = enteredOrders.isEmpty() ? 0 : random.nextInt(100);
+        long symbol = Choices.pick(random, symbols);
+        if (percentile < 50) {
+            return drawLimitOrder(symbol, random.nextInt(-12, 3), TimeInForce.DAY);
+        } else if (percentile < 70) {
+            return createCancel(drawRecentOrder(), random.nextInt(3) == 0 ? drawQuantity() : 0);
+        } else if (percentile < 82) {
+            return drawReplace(drawRecentOrder());
+        } else if (percentile < 90) {
+            return drawLimitOrder(symbol, random.nextInt(12), random.nextBoolean() ? TimeInForce.IOC : TimeInForce.FOK);
+        } else if (percentile < 93) {
+            return finishRequest(startRequest(Action.ENTER, symbol)
+                    .side(drawSide())
+                    .quantity(3 * drawQuantity())
+                    .orderType(OrderType.MARKET));
+        } else if (percentile < 97) {
+            return Choices.pick(random, getRecentRequests(RECENT_REQUEST_COUNT));
+        } else if (percentile < 98) {
+            return createMassCancel(random.nextBoolean() ? symbol : Symbols.ALL);
+        }
+        return createLimitOrder(
+                random.nextBoolean() ? symbol : UNLISTED_SYMBOL, Side.BUY, 0, MID_PRICE, TimeInForce.DAY);
+    }
+
+    /** Draws an order that is too far from the mid price to trade with a limit order. */
+    RequestDecoder drawRestingOrder() {
+        return drawLimitOrder(symbols.get(0), random.nextInt(-40, -20), TimeInForce.DAY);
+    }
+
+    private RequestDecoder drawLimitOrder(long symbol, int ticksThroughMid, TimeInForce timeInForce) {
+        Side side = drawSide();
+        int price = MID_PRICE + TICK * (side == Side.BUY ? ticksThroughMid : -ticksThroughMid);
+        return createLimitOrder(symbol, side, drawQuantity(), price, timeInForce);
+    }
+
+    private RequestDecoder drawReplace(RequestDecoder order) {
+        return finishRequest(startRequest(Action.REPLACE, order.symbol())
+                .firstOrderId(order.orderId())
+                .quantity(drawQuantity())
+                .price(order.price() + TICK * random.nextInt(-2, 3)));
+    }
+
+    private RequestDecoder drawRecentOrder() {
+        return Choices.pick(random, getSuffix(enteredOrders, RECENT_REQUEST_COUNT));
+    }
+
+    private Side drawSide() {
+        return random.nextBoolean() ? Side.BUY : Side.SELL;
+    }
+
+    private int drawQuantity() {
+        return random.nextInt(1, 500);
+    }
+
+    private RequestEncoder startRequest(Action action, long symbol) {
+        return new RequestEncoder()
+                .wrap(new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]), 0)
+                .action(action)
+                .symbol(symbol)
+                .orderId(action == Action.CANCEL ? 0 : requestsWithOrderId.size() + 1);
+    }
+
+    private RequestDecoder finishRequest(RequestEncoder encoder) {
+        RequestDecoder request = new RequestDecoder().wrap(encoder.buffer(), 0);
+        if (request.action() != Action.CANCEL) {
+            requestsWithOrderId.add(request);
+        }
+        if (request.action() == Action.ENTER) {
+            enteredOrders.add(request);
+        }
+        return request;
+    }
+
+    private static List<RequestDecoder> getSuffix(List<RequestDecoder> requests, int count) {
+        return requests.subList(Math.max(0, requests.size() - count), requests.size());
+    }
+}

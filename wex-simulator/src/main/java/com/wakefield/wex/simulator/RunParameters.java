@@ -1,0 +1,38 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.ReplyPolicy;
+import com.wakefield.wex.replication.log.LogSizes;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The topology and settings of one simulated cluster. */
+record RunParameters(
+        NodeCounts nodeCounts,
+        ClusterSettings settings,
+        LogSizes logSizes,
+        int symbolCount,
+        int sessionCount,
+        int socketBufferBytes) {
+    static final int MIN_CACHE_LENGTH = 64 * 1024;
+
+    /** Draws sizes so small that a few thousand orders cause snapshots, rollovers and reads from disk. */
+    static RunParameters draw(RandomGenerator random) {
+        int partitionCount = Choices.pick(random, List.of(1, 1, 1, 2, 2, 3));
+        List<Integer> relaysPerTier =
+                Choices.pick(random, List.of(List.of(), List.of(), List.of(1), List.of(2), List.of(2, 2)));
+        int publisherCount = relaysPerTier.isEmpty() ? 0 : random.nextInt(1, 3);
+        return new RunParameters(
+                new NodeCounts(partitionCount, random.nextInt(1, 4), publisherCount, relaysPerTier),
+                new ClusterSettings(
+                        random.nextBoolean(),
+                        Choices.pick(random, List.of(ReplyPolicy.values())),
+                        Choices.pick(random, List.of(4_000, 16_000, 64_000, 1 << 30)),
+                        Choices.pick(random, List.of(30, 1_000, 1_000))),
+                new LogSizes(Choices.pick(random, List.of(4096, 16_384, 65_536)), MIN_CACHE_LENGTH),
+                partitionCount + random.nextInt(4),
+                random.nextInt(2, 5),
+                Choices.pick(random, List.of(2048, 16_384, 262_144)));
+    }
+}

@@ -1,0 +1,98 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Endpoint;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The nodes of a simulated exchange, each on a host named after it, with a monitor for each partition. */
+final class SimulatedCluster {
+    static final int TRADING_DAY = 20270108;
+
+    private final Simulation simulation;
+    private final RunParameters parameters;
+    private final List<Listing> listings;
+    private final List<Account> accounts;
+    private final List<ClusterNode> nodes;
+    private final List<PartitionMonitor> monitors;
+
+    SimulatedCluster(Simulation simulation, RunParameters parameters) {
+        int partitionCount = parameters.nodeCounts().partitions();
+        this.simulation = simulation;
+        this.parameters = parameters;
+        this.listings = Listings.assignPartitions(Listings.generate(parameters.symbolCount()), partitionCount);
+        // Without FIX sessions, every client reads exactly one stream per partition.
+        this.accounts = Accounts.generate(parameters.sessionCount(), simulation.getRandom()).stream()
+                .filter(account -> account.protocol() != AccessProtocol.FIX)
+                .toList();
+        this.nodes = NodePlanner.planNodes(parameters.nodeCounts(), List.of("unassigned"), 1).stream()
+                .map(node -> new ClusterNode(this, simulation.getHost(node.name()), placeOnOwnHost(node, 1)))
+                .toList();
+        this.monitors = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new PartitionMonitor(getReplicas(partition), parameters.logSizes()))
+                .toList();
+    }
+
+    static NodeConfig placeOnOwnHost(NodeConfig node, int generation) {
+        return new NodeConfig(
+                node.name(), node.kind(), node.name(), node.ports(), node.partition(), node.tier(), generation);
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    RunParameters getParameters() {
+        return parameters;
+    }
+
+    /** Returns the cluster file that a process starting now reads. */
+    ClusterConfig getConfig() {
+        List<NodeConfig> nodeConfigs =
+                nodes.stream().map(ClusterNode::getConfig).toList();
+        return new ClusterConfig(TRADING_DAY, parameters.settings(), nodeConfigs, listings, accounts, "cluster-secret");
+    }
+
+    List<Listing> getListings() {
+        return listings;
+    }
+
+    List<ClusterNode> getNodes() {
+        return nodes;
+    }
+
+    List<ClusterNode> getNodes(NodeKind kind) {
+        return nodes.stream().filter(node -> node.getConfig().kind() == kind).toList();
+    }
+
+    List<ClusterNode> getReplicas(int partition) {
+        return getNodes(NodeKind.REPLICA).stream()
+                .filter(node -> node.getConfig().partition() == partition)
+                .toList();
+    }
+
+    /** Returns the endpoints at which the nodes of {@code kind} offer {@code service}, starting with a random one. */
+    List<Endpoint> drawEndpoints(NodeKind kind, Service service) {
+        return Choices.rotate(simulation.getRandom(), getNodes(kind)).stream()
+                .map(node -> node.getConfig().getEndpoint(service))
+                .toList();
+    }
+
+    List<PartitionMonitor> getMonitors() {
+        return monitors;
+    }
+
+    PartitionMonitor getMonitor(int partition) {
+        return monitors.get(partition);
+    }
+}

@@ -1,0 +1,140 @@
+package com.wakefield.wex.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A running cluster with its traders, drop copies and subscribers. Seeded runs and scripted tests both drive one. */
+final class SimulatedExchange implements AutoCloseable {
+    /** Longer than the idle timeout of a connection followed by the longest reconnection delays. */
+    static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration FEED_CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final List<Member> traders;
+    private final List<Member> members;
+    private final List<Subscriber> subscribers;
+    private final List<SupervisedProcess> processes;
+    private long nextPollNs;
+
+    SimulatedExchange(Simulation simulation, RunParameters parameters) {
+        this.simulation = simulation;
+        simulation.getNetwork().setSocketBufferBytes(parameters.socketBufferBytes());
+        cluster = new SimulatedCluster(simulation, parameters);
+        traders = createMembers(AccessProtocol.NATIVE).toList();
+        members = Stream.concat(
+                        traders.stream(),
+                        createMembers(AccessProtocol.DROP_COPY).limit(1))
+                .toList();
+        subscribers = IntStream.range(0, cluster.getNodes(NodeKind.RELAY).isEmpty() ? 0 : 2)
+                .mapToObj(index -> new Subscriber(cluster, index))
+                .toList();
+        processes = Stream.of(cluster.getNodes(), members, subscribers)
+                .<SupervisedProcess>flatMap(List::stream)
+                .toList();
+        processes.forEach(SupervisedProcess::start);
+    }
+
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    List<Member> getTraders() {
+        return traders;
+    }
+
+    /** Returns the traders and the drop copies. */
+    List<Member> getMembers() {
+        return members;
+    }
+
+    List<Subscriber> getSubscribers() {
+        return subscribers;
+    }
+
+    /** Returns all nodes and clients. */
+    List<SupervisedProcess> getProcesses() {
+        return processes;
+    }
+
+    /** Starts whatever is not running, and waits until every node is ready and every client is current. */
+    void waitUntilRecovered() {
+        processes.forEach(SupervisedProcess::start);
+        waitForAll(cluster.getNodes(), ClusterNode::isReady, RECOVERY_TIMEOUT, "ready");
+        waitForAll(members, Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
+        waitForAll(subscribers, Subscriber::isConnected, RECOVERY_TIMEOUT, "connected");
+    }
+
+    /** Checks progress, now that faults and load have ended, and then every history against the journals. */
+    void verify() {
+        waitUntilRecovered();
+        for (Member trader : traders) {
+            cluster.getListings().forEach(listing -> verifyOrderIsAccepted(trader, listing));
+        }
+        waitForAll(subscribers, Subscriber::isCaughtUp, FEED_CATCH_UP_TIMEOUT, "showing the true books");
+        waitUntilRecovered();
+        if (cluster.getMonitors().stream()
+                .anyMatch(monitor -> monitor.getExpectedResults().hasUnfinishedMassCancel())) {
+            throw new AssertionError("a mass cancel was never finished");
+        }
+        HistoryCheck.checkHistories(this);
+    }
+
+    /** Frees the native memory of the nodes. */
+    @Override
+    public void close() {
+        simulation.close();
+    }
+
+    private Stream<Member> createMembers(AccessProtocol protocol) {
+        return cluster.getConfig().getAccounts(protocol).stream().map(account -> new Member(cluster, account));
+    }
+
+    /** Repeats a refused order, because a timeout that a fault started can still cause one more failover. */
+    private void verifyOrderIsAccepted(Member trader, Listing listing) {
+        long deadlineNs = simulation.getNowNs() + RECOVERY_TIMEOUT.toNanos();
+        long symbol = Symbols.encode(listing.symbol());
+        while (simulation.getNowNs() < deadlineNs) {
+            RequestDecoder order = trader.getGenerator()
+                    .createLimitOrder(symbol, Side.BUY, 1, RequestGenerator.MID_PRICE, TimeInForce.IOC);
+            trader.send(order);
+            waitForAll(List.of(trader), Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
+            if (trader.getLastAcceptedOrderId(listing.partition()) == order.orderId()) {
+                return;
+            }
+        }
+        throw new AssertionError("no progress: partition " + listing.partition() + " accepts no order of " + trader);
+    }
+
+    private <T> void waitForAll(List<T> subjects, Predicate<T> condition, Duration timeout, String description) {
+        nextPollNs = simulation.getNowNs() + POLL_INTERVAL_NS;
+        if (!simulation.tryRunUntil(() -> isPollDue() && subjects.stream().allMatch(condition), timeout)) {
+            throw new AssertionError("no progress: "
+                    + subjects.stream().filter(condition.negate()).toList() + " not " + description + " within "
+                    + timeout.toMillis() + " ms");
+        }
+    }
+
+    private boolean isPollDue() {
+        boolean due = simulation.getNowNs() >= nextPollNs;
+        if (due) {
+            nextPollNs = simulation.getNowNs() + POLL_INTERVAL_NS;
+        }
+        return due;
+    }
+}

@@ -1,0 +1,81 @@
+package com.wakefield.wex.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.testsupport.SimulatedHost;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import org.jspecify.annotations.Nullable;
+
+/** A node or client on a host of its own, across the processes that run it one after another. */
+abstract class SupervisedProcess {
+    private final SimulatedHost host;
+    private @Nullable SimulatedProcess process;
+    private Runnable exitListener = () -> {};
+
+    SupervisedProcess(SimulatedHost host) {
+        this.host = host;
+    }
+
+    /** Attaches the program to a new process. Runs on that process's event loop. */
+    abstract void onStart(SimulatedProcess started);
+
+    final String getName() {
+        return host.getName();
+    }
+
+    final SimulatedHost getHost() {
+        return host;
+    }
+
+    final boolean isRunning() {
+        return process != null;
+    }
+
+    /** Requires {@link #isRunning}. */
+    final SimulatedProcess getProcess() {
+        return requireNonNull(process);
+    }
+
+    /** Returns whether {@code candidate} has neither ended nor been {@linkplain #detachProcess detached}. */
+    final boolean isCurrent(SimulatedProcess candidate) {
+        return process == candidate;
+    }
+
+    final void setExitListener(Runnable listener) {
+        exitListener = listener;
+    }
+
+    /** Starts a process unless one is running. */
+    final void start() {
+        if (process == null) {
+            SimulatedProcess started = host.startProcess();
+            process = started;
+            started.execute(() -> onStart(started));
+            started.addExitHook(() -> {
+                if (isCurrent(started)) {
+                    process = null;
+                    exitListener.run();
+                }
+            });
+        }
+    }
+
+    /** Crashes the process if one is running. */
+    final void crash() {
+        if (process != null) {
+            process.crash();
+        }
+    }
+
+    /** Stops supervising the running process, which continues beside the next one that is started. */
+    final SimulatedProcess detachProcess() {
+        SimulatedProcess detached = getProcess();
+        process = null;
+        return detached;
+    }
+
+    @Override
+    public final String toString() {
+        return getName();
+    }
+}

@@ -1,0 +1,101 @@
+package com.wakefield.wex.simulator;
+
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
+import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ClientScenarioTest extends ScriptedScenario {
+    @Test
+    void shouldExecuteOnceWhenAFilledOrderIsResentAfterAFailover() {
+        RequestDecoder firstOffer = enterOrder(counterparty, Side.SELL);
+        RequestDecoder secondOffer = enterOrder(counterparty, Side.SELL);
+        blockLinks(gateways, List.of(trader));
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        assertThat(getReportTypes(counterparty, firstOffer)).containsExactly(ACCEPTED, FILLED);
+
+        primary.crash();
+        gateways.forEach(gateway -> gateway.getHost().losePower());
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(getReportTypes(trader, order)).isEmpty();
+        simulation.getNetwork().heal();
+        exchange.waitUntilRecovered();
+
+        assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED, FILLED, DUPLICATE);
+        assertThat(getReportTypes(counterparty, secondOffer)).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldAnswerOnceWithoutARetryWhenThePrimaryFailsBeforeReplying() {
+        blockLinks(List.of(primary), gateways);
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+
+        primary.getHost().losePower();
+        simulation.runFor(Duration.ofMillis(250));
+
+        assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldFenceADelayedOrderOnceAStandbyHasLoggedIn() {
+        RequestDecoder offer = enterOrder(counterparty, Side.SELL);
+        trader.getProcess().pause();
+        sendOrder(trader, Side.BUY);
+        SimulatedProcess superseded = trader.detachProcess();
+        exchange.waitUntilRecovered();
+
+        superseded.resume();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(superseded.isAlive()).isFalse();
+        assertThat(getReportTypes(counterparty, offer)).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldDelayNobodyWhileAMemberReceivesNothing() {
+        blockLinks(gateways, List.of(counterparty));
+        for (int round = 0; round < 100; round++) {
+            for (int count = 0; count < 100; count++) {
+                sendOrder(counterparty, count % 2 == 0 ? Side.BUY : Side.SELL);
+            }
+            assertOrdersAreAccepted(2);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PUBLISHER", "RELAY"})
+    void shouldKeepTradingAndMarkBooksStaleWhileTheFeedIsFrozen(NodeKind kind) {
+        cluster.getNodes(kind).forEach(node -> node.getProcess().pause());
+        assertOrdersAreAccepted(500);
+        assertThat(exchange.getSubscribers())
+                .allMatch(subscriber -> subscriber.findBook(symbol).isStale());
+
+        cluster.getNodes(kind).forEach(node -> node.getProcess().resume());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(exchange.getSubscribers()).allMatch(Subscriber::isCaughtUp);
+    }
+
+    @Test
+    void shouldMakeASubscriberCurrentWithinASecondOfReadingAgain() {
+        Subscriber subscriber = exchange.getSubscribers().get(0);
+        subscriber.getProcess().pause();
+        assertOrdersAreAccepted(1_000);
+        assertThat(subscriber.isCaughtUp()).isFalse();
+
+        subscriber.getProcess().resume();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(subscriber.isCaughtUp()).isTrue();
+    }
+}

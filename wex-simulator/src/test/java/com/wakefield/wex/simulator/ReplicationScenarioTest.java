@@ -1,0 +1,195 @@
+package com.wakefield.wex.simulator;
+
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
+import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicationScenarioTest extends ScriptedScenario {
+    @Test
+    void shouldKeepAnEntryThatARestartedBackupNeverLearnedWasSaved() {
+        backups.get(1).crash();
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED);
+
+        backups.get(0).crash();
+        primary.crash();
+        primary.getDisk().wipe();
+        exchange.waitUntilRecovered();
+
+        assertThat(getReplicas(Node.Role.PRIMARY)).containsExactly(backups.get(0));
+        assertOrderIsOpen(order);
+    }
+
+    @Test
+    void shouldReplaceTheDifferentTailOfAFormerPrimary() {
+        blockLinks(List.of(primary), backups);
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        simulation.runFor(Duration.ofMillis(20));
+        primary.getHost().losePower();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(readChecksums(primary)).last().isNotIn(readChecksums(backups.get(0)));
+
+        simulation.getNetwork().heal();
+        exchange.waitUntilRecovered();
+
+        assertThat(readChecksums(primary)).isEqualTo(readChecksums(backups.get(0)));
+        assertOrderIsOpen(order);
+    }
+
+    @Test
+    void shouldPublishNothingFromTheUnsavedTailOfARestartedReplica() {
+        backups.forEach(ClusterNode::crash);
+        int savedEntryCount = readChecksums(primary).size();
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        assertThat(readChecksums(primary)).hasSize(savedEntryCount + 1);
+
+        primary.crash();
+        primary.start();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(getReportTypes(trader, order)).isEmpty();
+        assertThat(exchange.getSubscribers().get(0).findBook(symbol).getSequence())
+                .isZero();
+    }
+
+    @Test
+    void shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused() {
+        ClusterNode backup = backups.get(0);
+        SimulatedDisk.Image imageBeforeOrder = backup.getDisk().createImage();
+        blockLinks(List.of(primary), List.of(backups.get(1)));
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED);
+
+        primary.getProcess().pause();
+        backup.getHost().losePower();
+        backup.getDisk().restoreImage(imageBeforeOrder);
+        backup.start();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(getReplicas(Node.Role.PRIMARY)).containsExactly(primary);
+
+        primary.getProcess().resume();
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(1));
+        exchange.waitUntilRecovered();
+        assertOrderIsOpen(order);
+    }
+
+    @Test
+    void shouldRepairAFlippedBitInTheMiddleOfAJournal() {
+        assertOrdersAreAccepted(300);
+        ClusterNode backup = backups.get(0);
+        List<Integer> checksums = readChecksums(backup);
+
+        backup.crash();
+        backup.getDisk().flipBit(listFiles(backup, "journal-").get(0), 5_000, 3);
+        assertThat(readChecksums(backup)).hasSizeLessThan(checksums.size() / 2);
+        exchange.waitUntilRecovered();
+
+        assertThat(readChecksums(backup)).isEqualTo(checksums);
+    }
+
+    @Test
+    void shouldReachTheSameStateFromAnOlderSnapshotWhenEveryNewestOneIsDamaged() {
+        assertOrdersAreAccepted(600);
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+
+        for (ClusterNode replica : replicas) {
+            replica.crash();
+            assertThat(listFiles(replica, "snapshot-")).hasSize(2);
+            replica.getDisk().flipBit(listFiles(replica, "snapshot-").get(1), 50, 0);
+        }
+        exchange.waitUntilRecovered();
+
+        assertOrderIsOpen(order);
+    }
+
+    @Test
+    void shouldRecoverUnaidedFromACrashAtEachWriteOfARestart() {
+        ClusterNode backup = backups.get(0);
+        for (int callCount = 1; callCount <= 60; callCount++) {
+            backup.start();
+            backup.getProcess().crashAtSystemCall(callCount);
+            while (backup.isRunning()) {
+                assertOrdersAreAccepted(2);
+            }
+        }
+        exchange.waitUntilRecovered();
+
+        assertThat(readChecksums(backup)).isEqualTo(readChecksums(primary));
+    }
+
+    @Test
+    void shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen() {
+        backups.get(0).getProcess().pause();
+
+        assertOrdersAreAccepted(1_000);
+    }
+
+    @Test
+    void shouldAnswerBusyAndHoldCancelsWhileBothBackupsAreFrozen() {
+        RequestDecoder restingOrder = enterOrder(trader, Side.BUY);
+        backups.forEach(backup -> backup.getProcess().pause());
+        RequestDecoder singleCopyOrder = enterOrder(trader, Side.BUY);
+        simulation.runFor(Duration.ofMillis(500));
+
+        RequestDecoder refusedOrder = sendOrder(trader, Side.BUY);
+        trader.send(trader.getGenerator().createCancel(restingOrder, 0));
+        simulation.runFor(Duration.ofMillis(7));
+        assertThat(getReportTypes(trader, singleCopyOrder)).isEmpty();
+        assertThat(getReportTypes(trader, refusedOrder)).containsExactly(BUSY);
+
+        backups.forEach(backup -> backup.getProcess().resume());
+        exchange.waitUntilRecovered();
+        assertThat(getReportTypes(trader, singleCopyOrder)).containsExactly(ACCEPTED);
+        assertThat(getReportTypes(trader, restingOrder)).containsExactly(ACCEPTED, CANCELED);
+    }
+
+    @Test
+    void shouldFailOverWithoutATimeoutWhenThePrimaryExits() {
+        primary.getProcess().getLoop().close();
+
+        assertOrdersAreAccepted(1);
+    }
+
+    @Test
+    void shouldIgnoreAReplacedPrimaryThatResumes() {
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        SimulatedProcess replaced = primary.replaceMachine();
+        exchange.waitUntilRecovered();
+
+        replaced.resume();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertOrderIsOpen(order);
+    }
+
+    private void assertOrderIsOpen(RequestDecoder buyOrder) {
+        enterOrder(counterparty, Side.SELL);
+        assertThat(getReportTypes(trader, buyOrder)).containsExactly(ACCEPTED, FILLED);
+    }
+
+    private List<Integer> readChecksums(ClusterNode replica) {
+        List<Integer> checksums = new ArrayList<>();
+        HistoryCheck.readJournal(
+                replica, cluster.getParameters().logSizes(), entry -> checksums.add(entry.getChecksum()));
+        return checksums;
+    }
+
+    private static List<String> listFiles(ClusterNode replica, String prefix) {
+        return replica.getDisk().listFiles().stream()
+                .filter(name -> name.startsWith(prefix))
+                .toList();
+    }
+}
