@@ -1,0 +1,98 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.gateway.TestExchange.ZETA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.gateway.TestMember.Received;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TestMember member = exchange.logIn(1);
+    private final TestMember otherMember = exchange.logIn(2);
+
+    @Test
+    void shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown() {
+        member.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+        stopPartition();
+
+        member.getSession().cancel(1, ACME);
+        member.enter(2, ACME, Side.BUY, 100);
+        member.enter(1, ACME, Side.BUY, 100);
+        exchange.runForMs(100);
+        exchange.getReplicas(0).forEach(exchange::start);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .containsExactly(ReportType.ACCEPTED, ReportType.BUSY, ReportType.UNAVAILABLE, ReportType.CANCELED);
+    }
+
+    @Test
+    void shouldAnswerEveryCancelPastTheHoldLimit() {
+        int cancelCount = SessionRoute.MAX_HELD_COUNT + 20_000;
+        stopPartition();
+        for (int orderId = 1; orderId <= cancelCount; orderId++) {
+            member.getSession().cancel(orderId, ACME);
+        }
+        exchange.runForMs(1_000);
+        exchange.getReplicas(0).forEach(exchange::start);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).hasSize(cancelCount).containsOnly(ReportType.NOT_OPEN);
+    }
+
+    @Test
+    void shouldGiveBusyOnlyToTheMemberThatFloods() {
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getGateway(0).host(), exchange.getPrimary(0).host())
+                .setLatencyNs(2_000_000);
+        for (int orderId = 1; orderId <= 200_000; orderId++) {
+            member.enter(orderId, ACME, Side.BUY, 1);
+        }
+        for (int orderId = 1; orderId <= 20; orderId++) {
+            otherMember.enter(orderId, orderId % 2 == 0 ? ACME : ZETA, Side.BUY, 1);
+            exchange.runForMs(1);
+        }
+        exchange.waitForAnswers(member);
+
+        assertThat(Set.copyOf(member.getReportTypes())).containsOnly(ReportType.ACCEPTED, ReportType.BUSY);
+        assertThat(otherMember.getReportTypes()).hasSize(20).containsOnly(ReportType.ACCEPTED);
+    }
+
+    @Test
+    void shouldReplayFromDiskToAMemberThatStoppedReading() {
+        int orderCount = 60_000;
+        for (int orderId = 1; orderId <= orderCount; orderId++) {
+            member.enter(orderId, ACME, Side.BUY, 1);
+            if (orderId % 2_000 == 0) {
+                exchange.waitForAnswers(member);
+            }
+        }
+        member.getProcess().pause();
+        otherMember.enter(1, ACME, Side.SELL, orderCount);
+        exchange.waitUntil(() -> otherMember.getReports().size() == 1 + orderCount);
+
+        member.getProcess().resume();
+        exchange.waitUntil(() -> member.getReports().size() == 2 * orderCount);
+
+        assertThat(member.getReports().stream()
+                        .mapToLong(Received::reportSequence)
+                        .toArray())
+                .isEqualTo(LongStream.rangeClosed(1, 2 * orderCount).toArray());
+    }
+
+    private void stopPartition() {
+        exchange.getReplicas(0).forEach(replica -> exchange.getProcess(replica).crash());
+        exchange.runForMs(10);
+    }
+}

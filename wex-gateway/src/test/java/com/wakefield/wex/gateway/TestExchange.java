@@ -1,0 +1,130 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Two partitions and two gateways on a simulated network. */
+final class TestExchange implements AutoCloseable {
+    static final int TRADING_DAY = 2027_01_08;
+    static final long ACME = Symbols.encode("ACME");
+    static final long ZETA = Symbols.encode("ZETA");
+    static final int TEN_DOLLARS = Prices.parse("10");
+
+    /** The drop copy of the member of session 1. */
+    static final int DROP_COPY_SESSION = 5;
+
+    private static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
+
+    private final Simulation simulation = new Simulation(1);
+    private final ClusterConfig config;
+    private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
+    private final Map<NodeConfig, Node> nodes = new HashMap<>();
+
+    TestExchange() {
+        List<String> hosts =
+                IntStream.range(0, 8).mapToObj(index -> "host-" + index).toList();
+        config = new ClusterConfig(
+                TRADING_DAY,
+                ClusterSettings.DEFAULTS,
+                NodePlanner.planNodes(new NodeCounts(2, 2, 1, List.of()), hosts, 9000),
+                List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
+                Accounts.generate(2, simulation.getRandom()),
+                "secret");
+        config.getNodes(NodeKind.REPLICA).forEach(this::start);
+        config.getNodes(NodeKind.GATEWAY).forEach(this::start);
+        waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    void start(NodeConfig nodeConfig) {
+        SimulatedProcess process = simulation.startProcess(nodeConfig.host());
+        Node node = nodeConfig.kind() == NodeKind.GATEWAY
+                ? new GatewayNode(process.getLoop(), config, nodeConfig)
+                : new ReplicaNode(process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, LOG_SIZES);
+        process.addExitHook(node::close);
+        processes.put(nodeConfig, process);
+        nodes.put(nodeConfig, node);
+    }
+
+    SimulatedProcess getProcess(NodeConfig node) {
+        return processes.get(node);
+    }
+
+    NodeConfig getGateway(int index) {
+        return config.getNodes(NodeKind.GATEWAY).get(index);
+    }
+
+    List<NodeConfig> getReplicas(int partition) {
+        return config.getReplicas(partition);
+    }
+
+    NodeConfig getPrimary(int partition) {
+        return getReplicas(partition).stream()
+                .filter(replica -> nodes.get(replica).getRole() == Node.Role.PRIMARY)
+                .findAny()
+                .orElseThrow();
+    }
+
+    Credentials getCredentials(int session) {
+        return config.accounts().get(session - 1).credentials();
+    }
+
+    List<Endpoint> getGatewayEndpoints() {
+        return List.of(getGateway(0).getEndpoint(Service.ORDER), getGateway(1).getEndpoint(Service.ORDER));
+    }
+
+    TestMember connect(SessionOptions options) {
+        return new TestMember(simulation.startProcess("member"), options);
+    }
+
+    TestMember logIn(int session) {
+        TestMember member = connect(new SessionOptions(getGatewayEndpoints(), getCredentials(session), TRADING_DAY));
+        waitUntil(member.getSession()::isLoggedIn);
+        return member;
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        simulation.runUntil(condition, Duration.ofSeconds(60));
+    }
+
+    /** Waits until {@code member} has every answer, and a little longer for any report that should not arrive. */
+    void waitForAnswers(TestMember member) {
+        waitUntil(() -> member.getSession().getUnansweredCount() == 0);
+        runForMs(50);
+    }
+
+    void runForMs(long durationMs) {
+        simulation.runFor(Duration.ofMillis(durationMs));
+    }
+
+    @Override
+    public void close() {
+        processes.values().forEach(SimulatedProcess::crash);
+    }
+}

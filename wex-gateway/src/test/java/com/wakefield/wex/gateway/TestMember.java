@@ -1,0 +1,74 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.client.SessionListener;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A trading session in its own process that keeps all that it receives. */
+final class TestMember implements SessionListener {
+    /** The fields of a report that the tests compare. */
+    record Received(
+            ReportType type, Reason reason, long orderId, int quantity, int leavesQuantity, long reportSequence) {}
+
+    private final SimulatedProcess process;
+    private final TradingSession session;
+    private final List<Received> reports = new ArrayList<>();
+    private String terminationCause = "";
+
+    TestMember(SimulatedProcess process, SessionOptions options) {
+        this.process = process;
+        this.session = new TradingSession(process.getLoop(), options, this);
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    TradingSession getSession() {
+        return session;
+    }
+
+    List<Received> getReports() {
+        return reports;
+    }
+
+    List<ReportType> getReportTypes() {
+        return reports.stream().map(Received::type).toList();
+    }
+
+    String getTerminationCause() {
+        return terminationCause;
+    }
+
+    boolean isTerminated() {
+        return !terminationCause.isEmpty();
+    }
+
+    void enter(long orderId, long symbol, Side side, int quantity) {
+        session.enter(orderId, symbol, side, quantity, TestExchange.TEN_DOLLARS, TimeInForce.DAY);
+    }
+
+    @Override
+    public void onReport(ReportDecoder report) {
+        reports.add(new Received(
+                report.reportType(),
+                report.reason(),
+                report.orderId(),
+                report.quantity(),
+                report.leavesQuantity(),
+                report.reportSequence()));
+    }
+
+    @Override
+    public void onTerminate(String cause) {
+        terminationCause = cause;
+    }
+}
