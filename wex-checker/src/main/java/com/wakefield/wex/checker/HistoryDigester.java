@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker;
 
+import com.wakefield.wex.checker.ReceivedStream.Login;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest;
@@ -63,8 +64,7 @@ final class HistoryDigester implements HistoryListener {
                 receivingSession,
                 stream.session(),
                 stream.partition(),
-                stream.lastReportSequence(),
-                stream.highestOrderId());
+                new Login(stream.nextReportSequence(), stream.lastReportSequence(), stream.highestOrderId()));
     }
 
     @Override
@@ -74,18 +74,17 @@ final class HistoryDigester implements HistoryListener {
             checkGatewayReport(report);
             return;
         }
-        ReceivedStream stream = getOrOpenStream(receivingSession, report.session(), report.partition(), 0, 0);
+        ReceivedStream stream =
+                getOrOpenStream(receivingSession, report.session(), report.partition(), Login.START_OF_DAY);
         StreamHasher hasher = stream.checkReport(report);
         if (hasher == null) {
             return;
         }
         SentRequest request = null;
-        if (report.requestId() != 0 && receivingSession == report.session()) {
-            if (stream.predatesLogin(report)) {
-                requests.markAnswered(report);
-            } else {
-                request = requests.checkAnswer(report);
-            }
+        if (report.requestId() != 0
+                && receivingSession == report.session()
+                && (!stream.predatesLogin(report) || requests.hasRequest(report))) {
+            request = requests.checkAnswer(report);
         }
         if (StreamHasher.needsRequest(report)) {
             if (request == null) {
@@ -105,13 +104,11 @@ final class HistoryDigester implements HistoryListener {
         }
     }
 
-    private ReceivedStream getOrOpenStream(
-            int receivingSession, int session, int partition, long loginSequence, long loginOrderId) {
+    private ReceivedStream getOrOpenStream(int receivingSession, int session, int partition, Login login) {
         long key = Hashing.compoundKey(receivingSession, StreamId.toKey(session, partition));
         ReceivedStream stream = streams.get(key);
         if (stream == null) {
-            stream = new ReceivedStream(
-                    new StreamId(session, partition), receivingSession, loginSequence, loginOrderId, findings);
+            stream = new ReceivedStream(new StreamId(session, partition), receivingSession, login, findings);
             streams.put(key, stream);
         }
         return stream;

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ReceivedStream {
     private final StreamId id;
     private final int receivingSession;
-    private final long loginSequence;
-    private final long loginOrderId;
+    private final Login login;
     private final Findings findings;
 
     /** One hasher for each gapless range, so that a gap is not also reported as a difference from the journal. */
@@ -23,21 +22,17 @@ final class ReceivedStream {
 
     private long lastEffectiveOrderId;
 
-    /**
-     * {@code loginSequence} and {@code loginOrderId} are the stream's newest report and its mark at the first login.
-     */
-    ReceivedStream(StreamId id, int receivingSession, long loginSequence, long loginOrderId, Findings findings) {
+    ReceivedStream(StreamId id, int receivingSession, Login login, Findings findings) {
         this.id = id;
         this.receivingSession = receivingSession;
-        this.loginSequence = loginSequence;
-        this.loginOrderId = loginOrderId;
+        this.login = login;
         this.findings = findings;
     }
 
     /** Returns whether {@code answer} may belong to a request that an earlier client of the session sent. */
     boolean predatesLogin(ReportDecoder answer) {
-        return answer.reportSequence() <= loginSequence
-                || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= loginOrderId);
+        return answer.reportSequence() <= login.lastReportSequence()
+                || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= login.highestOrderId());
     }
 
     /** Checks the position of {@code report}. Returns the hasher to add it to, or null if it is a repeat. */
@@ -45,7 +40,7 @@ final class ReceivedStream {
     StreamHasher checkReport(ReportDecoder report) {
         long sequence = report.reportSequence();
         StreamHasher hasher = ranges.peekLast();
-        long expectedSequence = hasher == null ? Math.min(sequence, loginSequence + 1) : hasher.getReportSequence() + 1;
+        long expectedSequence = hasher == null ? login.nextReportSequence() : hasher.getReportSequence() + 1;
         if (sequence != expectedSequence) {
             findings.addViolation(
                     Promise.REPORT_SEQUENCE,
@@ -56,7 +51,7 @@ final class ReceivedStream {
             return null;
         }
         if (hasher == null || sequence > expectedSequence) {
-            hasher = new StreamHasher(id, receivingSession, sequence - 1, List.of(loginSequence));
+            hasher = new StreamHasher(id, receivingSession, sequence - 1, List.of(login.lastReportSequence()));
             ranges.add(hasher);
         }
         if (RequestTracker.isEffectOfOrderId(report.reportType())) {
@@ -71,7 +66,8 @@ final class ReceivedStream {
 
     /** Order IDs take effect in increasing order, which rules out a second effect without a set of all IDs. */
     private void checkOrderId(ReportDecoder report) {
-        long usedOrderId = predatesLogin(report) ? lastEffectiveOrderId : Math.max(lastEffectiveOrderId, loginOrderId);
+        long usedOrderId =
+                predatesLogin(report) ? lastEffectiveOrderId : Math.max(lastEffectiveOrderId, login.highestOrderId());
         if (report.orderId() <= usedOrderId) {
             findings.addViolation(
                     Promise.SINGLE_EFFECT,
@@ -79,5 +75,10 @@ final class ReceivedStream {
                             + ", after ID " + usedOrderId + " was used");
         }
         lastEffectiveOrderId = Math.max(lastEffectiveOrderId, report.orderId());
+    }
+
+    /** The state of the stream at the receiver's first login. */
+    record Login(long nextReportSequence, long lastReportSequence, long highestOrderId) {
+        static final Login START_OF_DAY = new Login(1, 0, 0);
     }
 }

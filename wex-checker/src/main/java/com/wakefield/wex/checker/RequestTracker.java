@@ -45,12 +45,8 @@ final class RequestTracker {
         }
     }
 
-    /** Counts a request as answered without judging the answer, which may belong to an earlier client's request. */
-    void markAnswered(ReportDecoder answer) {
-        SentRequest sent = getRequests(answer.session()).byRequestId.get(answer.requestId());
-        if (sent != null && sent.matchesAnswer(answer)) {
-            sent.answered = true;
-        }
+    boolean hasRequest(ReportDecoder answer) {
+        return getRequests(answer.session()).byRequestId.containsKey(answer.requestId());
     }
 
     /** Checks {@code answer} against its request, and returns that request if it is still known. */

@@ -60,14 +60,13 @@ final class ScriptedRun {
     /** Logs both sessions in again, as a new run does. */
     void startHistory() {
         histories.add(new MemoryHistory("run-" + histories.size()));
-        lastRequestId = 0;
         for (int session : List.of(BUYER, SELLER)) {
             journalInput(
                     new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
             StreamOpenedEncoder stream = new StreamOpenedEncoder();
             Frame frame = new Frame().wrap(Frame.allocate(stream), 0);
             long lastSequence = lastReportSequences.getOrDefault(session, 0L);
-            stream.session(session).lastReportSequence(lastSequence);
+            stream.session(session).lastReportSequence(lastSequence).nextReportSequence(lastSequence + 1);
             getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
         }
     }

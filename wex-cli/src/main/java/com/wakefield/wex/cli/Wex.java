@@ -1,7 +1,9 @@
 package com.wakefield.wex.cli;
 
+import com.wakefield.wex.cli.check.CheckCommand;
 import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
+import com.wakefield.wex.cli.history.HistoryCommand;
 import com.wakefield.wex.cli.load.LoadCommand;
 import com.wakefield.wex.cli.load.SummaryCommand;
 import com.wakefield.wex.cli.workload.WorkloadCommand;
@@ -24,6 +26,8 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             SummaryCommand.class,
             WorkloadCommand.class,
+            CheckCommand.class,
+            HistoryCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Wex {

@@ -36,13 +36,18 @@ public record HistoryFile(Path path) implements History {
                 path, openChannel(path, StandardOpenOption.WRITE), measureOriginNs(monotonicClockNs)));
     }
 
-    /** Returns the histories in {@code outputDirectory}, sorted by name. */
+    /** Returns the histories in {@code outputDirectory}, sorted by name. Throws if there are none. */
     public static List<HistoryFile> findAll(Path outputDirectory) throws IOException {
         try (Stream<Path> paths = Files.list(outputDirectory)) {
-            return paths.filter(path -> path.toString().endsWith(SUFFIX))
+            List<HistoryFile> histories = paths.filter(path -> path.toString().endsWith(SUFFIX))
                     .sorted()
                     .map(HistoryFile::new)
                     .toList();
+            if (histories.isEmpty()) {
+                throw new IOException(
+                        outputDirectory + " has no " + SUFFIX + " files; expected an output directory of 'wex load'");
+            }
+            return histories;
         }
     }
 

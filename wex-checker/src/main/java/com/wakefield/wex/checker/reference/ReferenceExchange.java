@@ -39,6 +39,7 @@ public final class ReferenceExchange implements InputHandler {
     private final List<ReferenceBook> books = new ArrayList<>();
     private final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
+    private boolean dayStarted;
     private int maxOpenOrdersPerSession;
 
     public ReferenceExchange(ReportListener listener) {
@@ -74,10 +75,14 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     private void onStartDay(StartDayInputDecoder input) {
+        if (dayStarted) {
+            return;
+        }
         if (input.rulesVersion() != MarketRules.VERSION) {
             throw new ProtocolException(
                     "the journal has rulesVersion " + input.rulesVersion() + ", expected " + MarketRules.VERSION);
         }
+        dayStarted = true;
         reporter.setPartition(input.partition());
         maxOpenOrdersPerSession = input.maxOpenOrdersPerSession();
     }

@@ -1,0 +1,94 @@
+package com.wakefield.wex.cli.check;
+
+import com.wakefield.wex.checker.CheckResult;
+import com.wakefield.wex.checker.Checker;
+import com.wakefield.wex.checker.ReplicaJournal;
+import com.wakefield.wex.checker.digest.Digest;
+import com.wakefield.wex.checker.history.HistoryFile;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.JournalReader;
+import com.wakefield.wex.replication.log.JournalSyncer;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The files that one check reads: digests from other hosts, and this host's histories and journals. */
+public record CheckInputs(
+        Digest remote,
+        List<HistoryFile> histories,
+        @Nullable Path clusterDirectory,
+        List<ReplicaJournal> journals) {
+    /** Finds the inputs. Each of {@code paths} is a run's output directory or a digest file. */
+    public static CheckInputs load(List<Path> paths, @Nullable Path clusterDirectory) throws IOException {
+        Digest remote = Digest.EMPTY;
+        Set<HistoryFile> histories = new LinkedHashSet<>();
+        for (Path path : paths) {
+            if (Files.isRegularFile(path)) {
+                remote = remote.merge(DigestFile.read(path));
+            } else {
+                histories.addAll(HistoryFile.findAll(path));
+            }
+        }
+        List<ReplicaJournal> journals =
+                clusterDirectory == null ? List.of() : findJournals(ClusterDirectory.open(clusterDirectory));
+        return new CheckInputs(remote, List.copyOf(histories), clusterDirectory, journals);
+    }
+
+    public CheckResult check() {
+        if (clusterDirectory != null && journals.isEmpty() && remote.journals().isEmpty()) {
+            throw new InputException(clusterDirectory, "no replica has a data directory on this host");
+        }
+        return runOnAllCores(executor -> Checker.check(remote, histories, journals, executor));
+    }
+
+    Digest computeDigest() {
+        return runOnAllCores(executor -> Checker.computeDigest(remote, histories, journals, executor));
+    }
+
+    private static <T> T runOnAllCores(Function<Executor, T> task) {
+        ExecutorService executor = Executors.newWorkStealingPool();
+        try {
+            return task.apply(executor);
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private static List<ReplicaJournal> findJournals(ClusterDirectory cluster) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA && Files.isDirectory(cluster.getDataDirectory(node)))
+                .map(node -> new ReplicaJournal(
+                        node.name(),
+                        node.partition(),
+                        consumer -> readJournal(new FileSystemDisk(cluster.getDataDirectory(node)), consumer)))
+                .toList();
+    }
+
+    private static void readJournal(Disk disk, Consumer<LogRecord> consumer) throws IOException {
+        long syncedPosition = JournalSyncer.readSyncedEnd(disk).position();
+        try (JournalReader reader = new JournalReader(disk, LogSizes.DEFAULTS)) {
+            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                consumer.accept(entry);
+            }
+            if (reader.getPosition() < syncedPosition) {
+                throw new IOException("it was synced up to position " + syncedPosition
+                        + ", so it is damaged or still being copied from a peer");
+            }
+        }
+    }
+}
