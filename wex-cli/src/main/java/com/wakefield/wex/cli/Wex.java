@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli;
 
+import com.wakefield.wex.cli.book.BookCommand;
 import com.wakefield.wex.cli.check.CheckCommand;
 import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             ClusterCommand.class,
             NodeCommand.class,
+            BookCommand.class,
             LoadCommand.class,
             SummaryCommand.class,
             WorkloadCommand.class,
