@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>wex-marketdata</artifactId>
-  <description>Publisher, relay and conflation.</description>
+  <description>Publisher, relay, conflation, ITCH and WebSocket.</description>
 
   <dependencies>
     <dependency>
@@ -28,8 +28,23 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+      <version>4.2.21.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-checker</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -14,7 +14,8 @@ public enum NodeKind {
         return switch (this) {
             case REPLICA -> List.of(Service.REPLICATION, Service.LINK, Service.HTTP);
             case GATEWAY -> List.of(Service.ORDER, Service.HTTP);
-            case PUBLISHER, RELAY -> List.of(Service.FEED, Service.HTTP);
+            case PUBLISHER -> List.of(Service.FEED, Service.ITCH, Service.GLIMPSE, Service.HTTP);
+            case RELAY -> List.of(Service.FEED, Service.WEBSOCKET, Service.HTTP);
         };
     }
 

@@ -10,6 +10,12 @@ public enum Service {
     ORDER,
     /** On a publisher or relay: child relays and subscribers. */
     FEED,
+    /** On a publisher: readers of the order-by-order feed. */
+    ITCH,
+    /** On a publisher: readers of order-by-order snapshots. */
+    GLIMPSE,
+    /** On a relay: subscribers that use JSON. */
+    WEBSOCKET,
     /** On every node: status. */
     HTTP
 }

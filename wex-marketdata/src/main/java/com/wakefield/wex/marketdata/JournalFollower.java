@@ -85,10 +85,6 @@ final class JournalFollower {
         loop.createTimer(this::checkSource).scheduleRepeating(CHECK_INTERVAL_NS);
     }
 
-    JournalCursor getCursor() {
-        return new JournalCursor(seenEpoch, position);
-    }
-
     boolean isCurrent() {
         return current;
     }
@@ -98,21 +94,23 @@ final class JournalFollower {
             choiceIndex++;
             dropSource();
         }
-        List<ReplicaLink> candidates = findBestLinks();
-        if (!candidates.contains(source)) {
+        ReplicaLink preferred = findPreferredLink();
+        if (preferred != source) {
             dropSource();
-            if (!candidates.isEmpty()) {
-                subscribeTo(candidates.get(choiceIndex % candidates.size()));
+            if (preferred != null) {
+                subscribeTo(preferred);
             }
         }
         updateCurrent();
     }
 
-    private List<ReplicaLink> findBestLinks() {
+    private @Nullable ReplicaLink findPreferredLink() {
         List<ReplicaLink> serving =
                 links.stream().filter(ReplicaLink::isServing).toList();
         long bestRank = serving.stream().mapToLong(ReplicaLink::getRank).max().orElse(0);
-        return serving.stream().filter(link -> link.getRank() == bestRank).toList();
+        List<ReplicaLink> best =
+                serving.stream().filter(link -> link.getRank() == bestRank).toList();
+        return best.isEmpty() ? null : best.get(choiceIndex % best.size());
     }
 
     private void subscribeTo(ReplicaLink link) {

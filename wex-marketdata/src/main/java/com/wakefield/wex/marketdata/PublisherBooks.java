@@ -11,9 +11,6 @@ import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
-import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.InputHandler;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.EventLoop;
@@ -21,10 +18,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A publisher's own copy of its partition's matcher, as the source of its conflated feed. */
-final class PublisherBooks implements BookSource, InputHandler, AutoCloseable {
+final class PublisherBooks implements BookSource, AutoCloseable {
     private final MatchingEngine engine = new MatchingEngine(this::onReport);
     private final Conflator conflator;
     private final LevelCopier levelCopier = new LevelCopier();
+    private int publishedBookCount;
     private boolean current;
 
     PublisherBooks(EventLoop loop, List<Listing> listings) {
@@ -45,17 +43,18 @@ final class PublisherBooks implements BookSource, InputHandler, AutoCloseable {
         engine.getBooks().forEach(book -> conflator.markChanged(book.getSymbol(), book.getLastEventTimestampNs()));
     }
 
-    @Override
-    public void onInput(long timestampNs, Frame input) {
-        engine.onInput(timestampNs, input);
-        if (input.getType() == ListSymbolInputDecoder.TEMPLATE_ID) {
-            publishIfListed(input.decode(new ListSymbolInputDecoder()).symbol());
+    /** Publishes the books that were listed since the last call, which no report announces. */
+    void publishNewListings() {
+        while (publishedBookCount < engine.getBooks().size()) {
+            conflator.markChanged(engine.getBooks().get(publishedBookCount++).getSymbol(), 0);
         }
     }
 
     @Override
     public void subscribe(long symbol) {
-        publishIfListed(symbol);
+        if (engine.findBook(symbol) != null) {
+            conflator.markChanged(symbol, 0);
+        }
     }
 
     @Override
@@ -72,12 +71,6 @@ final class PublisherBooks implements BookSource, InputHandler, AutoCloseable {
     @Override
     public void close() {
         engine.close();
-    }
-
-    private void publishIfListed(long symbol) {
-        if (engine.findBook(symbol) != null) {
-            conflator.markChanged(symbol, 0);
-        }
     }
 
     private void onReport(ReportDecoder report) {

@@ -4,6 +4,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.Disk;
@@ -17,6 +18,8 @@ import java.util.List;
  */
 public final class PublisherNode implements Node {
     private final PublisherBooks books;
+    private final ItchFeed itchFeed;
+    private final Checkpointer checkpointer;
     private final BinaryFeedServer feedServer;
     private final JournalFollower follower;
 
@@ -25,8 +28,10 @@ public final class PublisherNode implements Node {
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
         books = new PublisherBooks(loop, listings);
+        itchFeed = new ItchFeed(loop, disk, cluster, node, books.getEngine());
+        checkpointer = new Checkpointer(loop, disk, cluster, node, books.getEngine(), itchFeed);
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
-        follower = new JournalFollower(loop, cluster, node, JournalCursor.START, new JournalListener());
+        follower = new JournalFollower(loop, cluster, node, checkpointer.restoreState(), new JournalListener());
     }
 
     @Override
@@ -42,6 +47,7 @@ public final class PublisherNode implements Node {
     @Override
     public void close() {
         books.close();
+        itchFeed.close();
     }
 
     private final class JournalListener implements JournalFollower.Listener {
@@ -49,12 +55,17 @@ public final class PublisherNode implements Node {
 
         @Override
         public void onEntry(LogRecord entry) {
-            entry.forEachInput(input, books);
+            entry.forEachInput(input, itchFeed);
+            books.publishNewListings();
+            if (checkpointer.isDue(entry.getEndPosition())) {
+                checkpointer.saveState(new JournalCursor(entry.getEpoch(), entry.getEndPosition()));
+            }
         }
 
         @Override
         public void onCurrentChange(boolean current) {
             books.setCurrent(current);
+            itchFeed.setCurrent(current);
             feedServer.setReady(current);
         }
     }

@@ -17,6 +17,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.marketdata.websocket.WebSocketFeedServer;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
@@ -57,6 +58,7 @@ public final class RelayNode implements Node {
         Upstream upstream = new Upstream(loop);
         this.conflator = new Conflator(loop, cluster.listings(), upstream, FeedLimits.DEFAULTS);
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
+        new WebSocketFeedServer(loop, cluster, conflator).listen(node.getEndpoint(Service.WEBSOCKET));
 
         FeedTopology topology = new FeedTopology(cluster);
         List<FeedClient> linksByPartition = new ArrayList<>();

@@ -1,0 +1,101 @@
+package com.wakefield.wex.client.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
+import com.wakefield.wex.protocol.codec.BooleanType;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
+import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+/** The client against a mock server. The tests of wex-marketdata run it against real relays. */
+class FeedClientTest implements Acceptor, ConnectionHandler {
+    private static final long PENNY = Symbols.encode("PENNY");
+    private static final long COSTLY = Symbols.encode("COSTLY");
+    private static final int TRADING_DAY = 20270108;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess server = simulation.startProcess("relay");
+    private final List<String> requests = new ArrayList<>();
+    private Connection connection;
+
+    @Test
+    void shouldResynchronizeOnlyTheSymbolOfADamagedUpdate() {
+        Endpoint endpoint = new Endpoint("relay", 1);
+        server.getLoop().listen(endpoint, ConnectionOptions.INTERNAL, this);
+        FeedOptions options = new FeedOptions(
+                List.of(endpoint), new Credentials("feed-1", "password"), TRADING_DAY, new Conflation(10, 0));
+        FeedClient client =
+                new FeedClient(simulation.startProcess("subscriber").getLoop(), options, (book, changedSinceNs) -> {});
+        client.subscribe(PENNY);
+        client.subscribe(COSTLY);
+        simulation.runUntil(() -> requests.size() == 2, Duration.ofSeconds(1));
+        requests.clear();
+        sendImage(PENNY, 7, 1, 0);
+        sendImage(COSTLY, 7, Prices.MAX_PRICE, 0);
+        assertThat(requests).isEmpty();
+
+        sendImage(COSTLY, 8, Prices.MAX_PRICE, 1);
+
+        assertThat(requests).containsExactly("COSTLY from 7");
+        assertThat(client.findBook(PENNY).isStale()).isFalse();
+        assertThat(client.findBook(COSTLY).isStale()).isTrue();
+        assertThat(client.findBook(COSTLY).getSequence()).isEqualTo(7);
+        sendImage(COSTLY, 8, Prices.MAX_PRICE, 0);
+        assertThat(client.findBook(COSTLY).isStale()).isFalse();
+    }
+
+    private void sendImage(long symbol, long sequence, int price, int flippedBits) {
+        Book book = new Book(symbol);
+        book.setLastEvent(sequence, 1);
+        book.getBids().addLevel(price, MarketRules.MAX_QUANTITY, 1);
+        DirectBuffer image = new BookCodec().encodeImage(book, Book.MAX_DEPTH);
+        image.byteArray()[image.capacity() / 2] ^= (byte) flippedBits;
+        server.execute(() -> connection
+                .append(new BookUpdateEncoder(), image, 0, image.capacity())
+                .symbol(symbol)
+                .changedSinceNs(0)
+                .stale(BooleanType.FALSE));
+        simulation.runFor(Duration.ofMillis(10));
+    }
+
+    @Override
+    public String findPassword(String username) {
+        return "password";
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection accepted, String username) {
+        connection = accepted;
+        connection.append(new FeedStatusEncoder()).tradingDay(TRADING_DAY).ready(BooleanType.TRUE);
+        return this;
+    }
+
+    @Override
+    public void onFrame(Connection source, Frame frame) {
+        if (frame.getType() == SubscribeBookDecoder.TEMPLATE_ID) {
+            SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
+            requests.add(Symbols.decode(request.symbol()) + " from " + request.minSequence());
+        }
+    }
+
+    @Override
+    public void onClose(Connection source, DisconnectReason reason, String message) {}
+}

@@ -1,0 +1,98 @@
+package com.wakefield.wex.marketdata.io;
+
+import com.wakefield.wex.transport.OutputBuffer;
+import com.wakefield.wex.transport.Socket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** A buffered socket for the standard protocols, which have their own framing and cannot use {@code Connection}. */
+public final class ByteConnection {
+    /** The most input that a handler can leave unconsumed. */
+    public static final int INPUT_CAPACITY = 1024;
+
+    private final Socket socket;
+    private final Handler handler;
+    private final ByteBuffer input = ByteBuffer.allocate(INPUT_CAPACITY);
+    private final OutputBuffer output = new OutputBuffer();
+    private boolean writeBlocked;
+    private boolean closed;
+
+    /** Receives the events of a connection. */
+    public interface Handler {
+        /** Consumes a prefix of {@code input}. The rest is passed again, followed by newer bytes. */
+        void onInput(ByteBuffer input);
+
+        /** Called exactly once, whichever end closed. */
+        void onClose();
+    }
+
+    public ByteConnection(Socket socket, Handler handler) {
+        this.socket = socket;
+        this.handler = handler;
+        socket.setHandler(new SocketHandler());
+    }
+
+    /** Appends the remaining {@code bytes} to the pending output, unless the connection has closed. */
+    public void appendBytes(ByteBuffer bytes) {
+        if (!closed && bytes.hasRemaining()) {
+            int offset = output.claim(bytes.remaining());
+            output.getBuffer().putBytes(offset, bytes, bytes.remaining());
+        }
+    }
+
+    public int getPendingBytes() {
+        return output.getPendingBytes();
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Writes as much pending output as the socket accepts, and the rest when it becomes writable. */
+    public void flush() {
+        if (closed || output.getPendingBytes() == 0) {
+            return;
+        }
+        try {
+            output.writeTo(socket);
+        } catch (IOException e) {
+            close();
+            return;
+        }
+        if (writeBlocked != (output.getPendingBytes() > 0)) {
+            writeBlocked = !writeBlocked;
+            socket.setInterest(true, writeBlocked);
+        }
+    }
+
+    /** Closes the socket and discards pending output. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            socket.close();
+            output.release();
+            handler.onClose();
+        }
+    }
+
+    private final class SocketHandler implements Socket.Handler {
+        @Override
+        public void onReadable() {
+            try {
+                if (socket.read(input) < 0) {
+                    close();
+                } else {
+                    handler.onInput(input.flip());
+                    input.compact();
+                }
+            } catch (IOException e) {
+                close();
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            flush();
+        }
+    }
+}

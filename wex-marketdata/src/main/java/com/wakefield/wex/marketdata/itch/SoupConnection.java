@@ -1,0 +1,198 @@
+package com.wakefield.wex.marketdata.itch;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.marketdata.io.ByteConnection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.Timer;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The server's end of one SoupBinTCP connection. A debug packet gives the cause of every rejection or disconnection.
+ */
+final class SoupConnection implements ByteConnection.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(SoupConnection.class);
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
+    private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(15);
+
+    /** How long a login waits for its sequence number, since a standby can be slightly behind a failed publisher. */
+    private static final long SEQUENCE_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    /** Bounds the time that one replaying reader takes from live readers in each event loop iteration. */
+    private static final int BATCH_LENGTH = 128 * 1024;
+
+    private static final int LOGIN_LENGTH = SoupPackets.USERNAME_LENGTH
+            + SoupPackets.PASSWORD_LENGTH
+            + SoupPackets.SESSION_LENGTH
+            + SoupPackets.SEQUENCE_LENGTH;
+
+    private final EventLoop loop;
+    private final SoupServer server;
+    private final ByteConnection connection;
+    private final Timer checkTimer;
+    private @Nullable PacketCursor cursor;
+    private boolean authorized;
+    private long requestedSequence;
+    private long deadlineNs;
+    private boolean sentSinceCheck;
+
+    SoupConnection(EventLoop loop, Socket socket, SoupServer server) {
+        this.loop = loop;
+        this.server = server;
+        this.connection = new ByteConnection(socket, this);
+        this.checkTimer = loop.createTimer(this::checkTimeouts);
+        checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+        setDeadline(IDLE_TIMEOUT_NS);
+    }
+
+    boolean isAuthorized() {
+        return authorized;
+    }
+
+    /**
+     * Sends the next batch if the socket has taken the previous one. Returns 1 if there may be more to send at once.
+     */
+    int sendPackets() {
+        if (!authorized || connection.getPendingBytes() > 0) {
+            return 0;
+        }
+        try {
+            if (cursor == null) {
+                tryAcceptLogin();
+            }
+            boolean hasMore = cursor != null;
+            while (hasMore && connection.getPendingBytes() < BATCH_LENGTH) {
+                ByteBuffer bytes = requireNonNull(cursor).readBytes();
+                hasMore = bytes.hasRemaining();
+                appendBytes(bytes);
+            }
+            connection.flush();
+            return hasMore ? 1 : 0;
+        } catch (UncheckedIOException e) {
+            LOG.error("cannot serve an ITCH reader: {}", e.getMessage());
+            disconnect("this publisher cannot read its stored messages");
+            return 0;
+        }
+    }
+
+    void disconnect(String cause) {
+        appendPacket(SoupPackets.DEBUG, cause);
+        connection.flush();
+        connection.close();
+    }
+
+    @Override
+    public void onInput(ByteBuffer input) {
+        while (input.remaining() >= Short.BYTES && !connection.isClosed()) {
+            int length = SoupPackets.getPacketLength(input, input.position());
+            if (length < SoupPackets.HEADER_LENGTH || length > ByteConnection.INPUT_CAPACITY) {
+                disconnect("packet has " + length + " bytes, expected 3 to " + ByteConnection.INPUT_CAPACITY);
+            } else if (length > input.remaining()) {
+                return;
+            } else {
+                onPacket(input.slice(input.position() + Short.BYTES, length - Short.BYTES));
+                input.position(input.position() + length);
+            }
+        }
+    }
+
+    @Override
+    public void onClose() {
+        checkTimer.cancel();
+        server.removeConnection(this);
+    }
+
+    private void onPacket(ByteBuffer packet) {
+        if (cursor != null) {
+            setDeadline(IDLE_TIMEOUT_NS);
+        }
+        int type = Byte.toUnsignedInt(packet.get());
+        switch (type) {
+            case SoupPackets.LOGIN_REQUEST -> onLogin(packet);
+            case SoupPackets.LOGOUT_REQUEST -> connection.close();
+            case SoupPackets.CLIENT_HEARTBEAT, SoupPackets.DEBUG -> {}
+            default -> disconnect("unexpected packet type " + type);
+        }
+    }
+
+    private void onLogin(ByteBuffer login) {
+        if (authorized || login.remaining() < LOGIN_LENGTH) {
+            disconnect(authorized ? "repeated login request" : "truncated login request");
+            return;
+        }
+        String username = SoupPackets.readText(login, SoupPackets.USERNAME_LENGTH);
+        String password = SoupPackets.readText(login, SoupPackets.PASSWORD_LENGTH);
+        String session = SoupPackets.readText(login, SoupPackets.SESSION_LENGTH);
+        String sequence = SoupPackets.readText(login, SoupPackets.SEQUENCE_LENGTH);
+        if (!server.isAuthorized(username, password)) {
+            rejectLogin(SoupPackets.REJECT_NOT_AUTHORIZED, "unknown username or wrong password");
+        } else if (!session.isEmpty() && !session.equals(server.getSessionName())) {
+            rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + server.getSessionName());
+        } else if (!sequence.matches("0*\\d{0,18}")) {
+            rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the sequence number must be 1 to 18 digits");
+        } else if (server.isFull()) {
+            rejectLogin(
+                    SoupPackets.REJECT_SESSION_UNAVAILABLE,
+                    "this port is at its limit of " + server.getMaxReaderCount() + " readers");
+        } else {
+            authorized = true;
+            requestedSequence = sequence.isEmpty() ? 0 : Long.parseLong(sequence);
+            setDeadline(SEQUENCE_TIMEOUT_NS);
+        }
+    }
+
+    private void tryAcceptLogin() {
+        cursor = server.getCursorFactory().tryOpenCursor(requestedSequence);
+        if (cursor != null) {
+            appendPacket(
+                    SoupPackets.LOGIN_ACCEPTED,
+                    server.getSessionName() + SoupPackets.formatSequence(cursor.getFirstSequence()));
+            setDeadline(IDLE_TIMEOUT_NS);
+        }
+    }
+
+    private void rejectLogin(String rejectCode, String cause) {
+        appendPacket(SoupPackets.LOGIN_REJECTED, rejectCode);
+        disconnect(cause);
+    }
+
+    private void setDeadline(long timeoutNs) {
+        deadlineNs = loop.getClock().getMonotonicNs() + timeoutNs;
+    }
+
+    private void checkTimeouts() {
+        if (loop.getNowNs() < deadlineNs) {
+            if (cursor != null && !sentSinceCheck && connection.getPendingBytes() == 0) {
+                appendPacket(SoupPackets.SERVER_HEARTBEAT, "");
+                connection.flush();
+            }
+            sentSinceCheck = false;
+        } else if (authorized && cursor == null) {
+            rejectLogin(
+                    SoupPackets.REJECT_SESSION_UNAVAILABLE,
+                    "sequence number " + requestedSequence + " is past the end, or this publisher is not current");
+        } else {
+            disconnect("no " + (authorized ? "heartbeat" : "login request") + " within the timeout");
+        }
+    }
+
+    private void appendPacket(char type, String text) {
+        byte[] payload = text.getBytes(US_ASCII);
+        appendBytes(SoupPackets.startPacket(ByteBuffer::allocate, type, payload.length)
+                .put(payload)
+                .flip());
+    }
+
+    private void appendBytes(ByteBuffer bytes) {
+        sentSinceCheck |= bytes.hasRemaining();
+        connection.appendBytes(bytes);
+    }
+}

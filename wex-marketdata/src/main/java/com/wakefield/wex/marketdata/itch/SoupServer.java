@@ -1,0 +1,95 @@
+package com.wakefield.wex.marketdata.itch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Agent;
+import com.wakefield.wex.transport.EventLoop;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one SoupBinTCP session on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
+final class SoupServer implements Agent {
+    private final String sessionName;
+    private final List<Account> accounts;
+    private final int maxReaderCount;
+    private final CursorFactory cursorFactory;
+    private final List<SoupConnection> connections = new ArrayList<>();
+
+    /** Opens the stream for a login. */
+    @FunctionalInterface
+    interface CursorFactory {
+        /** Returns null if {@code requestedSequence} cannot be served yet. */
+        @Nullable
+        PacketCursor tryOpenCursor(long requestedSequence);
+    }
+
+    SoupServer(
+            EventLoop loop,
+            ClusterConfig cluster,
+            NodeConfig node,
+            Service service,
+            int maxReaderCount,
+            CursorFactory cursorFactory) {
+        this.sessionName = String.format(Locale.ROOT, "%06dP%03d", cluster.tradingDay() % 1_000_000, node.partition());
+        this.accounts = cluster.getAccounts(AccessProtocol.ITCH);
+        this.maxReaderCount = maxReaderCount;
+        this.cursorFactory = cursorFactory;
+        loop.getNetwork()
+                .listen(node.getEndpoint(service), socket -> connections.add(new SoupConnection(loop, socket, this)));
+    }
+
+    @Override
+    public int doWork(long nowNs) {
+        int workCount = 0;
+        // Backwards, because a connection removes itself when it closes.
+        for (int index = connections.size() - 1; index >= 0; index--) {
+            workCount += connections.get(index).sendPackets();
+        }
+        return workCount;
+    }
+
+    String getSessionName() {
+        return sessionName;
+    }
+
+    int getMaxReaderCount() {
+        return maxReaderCount;
+    }
+
+    CursorFactory getCursorFactory() {
+        return cursorFactory;
+    }
+
+    /** Checks a login's credentials, ignoring case as SoupBinTCP requires. */
+    boolean isAuthorized(String username, String password) {
+        return accounts.stream()
+                .map(Account::credentials)
+                .anyMatch(credentials -> credentials.username().equalsIgnoreCase(username)
+                        && MessageDigest.isEqual(
+                                normalizePassword(credentials.password()), normalizePassword(password)));
+    }
+
+    boolean isFull() {
+        return connections.stream().filter(SoupConnection::isAuthorized).count() >= maxReaderCount;
+    }
+
+    void removeConnection(SoupConnection connection) {
+        connections.remove(connection);
+    }
+
+    void disconnectAll(String cause) {
+        List.copyOf(connections).forEach(connection -> connection.disconnect(cause));
+    }
+
+    private static byte[] normalizePassword(String password) {
+        return password.toUpperCase(Locale.ROOT).getBytes(UTF_8);
+    }
+}

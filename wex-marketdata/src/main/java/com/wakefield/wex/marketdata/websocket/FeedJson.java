@@ -1,0 +1,90 @@
+package com.wakefield.wex.marketdata.websocket;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.BookSide;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+
+/** Encodes the server's JSON messages. Prices and nanosecond times are strings, which JavaScript does not round. */
+final class FeedJson {
+    private static final int PROTOCOL_VERSION = 1;
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    @FunctionalInterface
+    private interface FieldWriter {
+        void writeFields(JsonGenerator json) throws IOException;
+    }
+
+    private FeedJson() {}
+
+    static byte[] encodeLoggedIn(int tradingDay) {
+        return encodeMessage("logged_in", json -> {
+            json.writeNumberField("version", PROTOCOL_VERSION);
+            json.writeNumberField("trading_day", tradingDay);
+        });
+    }
+
+    static byte[] encodeHeartbeat() {
+        return encodeMessage("heartbeat", json -> {});
+    }
+
+    static byte[] encodeError(String message) {
+        return encodeMessage("error", json -> json.writeStringField("message", message));
+    }
+
+    static byte[] encodeRejection(long symbol, SubscribeRejectReason reason) {
+        return encodeMessage("rejected", json -> {
+            json.writeStringField("symbol", Symbols.decode(symbol));
+            json.writeStringField("reason", reason.name().toLowerCase(Locale.ROOT));
+        });
+    }
+
+    static byte[] encodeBook(Book book, int depth) {
+        return encodeMessage("book", json -> {
+            json.writeStringField("symbol", Symbols.decode(book.getSymbol()));
+            json.writeNumberField("symbol_sequence", book.getSequence());
+            json.writeStringField("timestamp_ns", Long.toString(book.getTimestampNs()));
+            json.writeStringField("status", book.getStatus().name().toLowerCase(Locale.ROOT));
+            json.writeBooleanField("stale", book.isStale());
+            writeLevels(json, "bids", book.getBids(), depth);
+            writeLevels(json, "asks", book.getAsks(), depth);
+            json.writeStringField(
+                    "last_price", book.getTradeCount() == 0 ? null : Prices.format(book.getLastTradePrice()));
+            json.writeNumberField("last_quantity", book.getLastTradeQuantity());
+            json.writeNumberField("volume", book.getVolume());
+            json.writeNumberField("trade_count", book.getTradeCount());
+        });
+    }
+
+    private static void writeLevels(JsonGenerator json, String name, BookSide side, int depth) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (int level = 0; level < Math.min(depth, side.getLevelCount()); level++) {
+            json.writeStartArray();
+            json.writeString(Prices.format(side.getPrice(level)));
+            json.writeNumber(side.getQuantity(level));
+            json.writeNumber(side.getOrderCount(level));
+            json.writeEndArray();
+        }
+        json.writeEndArray();
+    }
+
+    private static byte[] encodeMessage(String type, FieldWriter fields) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+            json.writeStartObject();
+            json.writeStringField("type", type);
+            fields.writeFields(json);
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot encode a " + type + " message", e);
+        }
+        return bytes.toByteArray();
+    }
+}

@@ -1,0 +1,164 @@
+package com.wakefield.wex.marketdata.websocket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.marketdata.conflation.BookTopic;
+import com.wakefield.wex.marketdata.conflation.Conflator;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.marketdata.conflation.SubscriberSession;
+import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.Timer;
+import java.security.MessageDigest;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the conflated feed as JSON over WebSocket. Credit travels in WebSocket's own ping and pong frames, which every
+ * client answers in stream order, so a stock client gets the same bound on staleness as the binary feed.
+ */
+public final class WebSocketFeedServer {
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
+    private static final long LOGIN_TIMEOUT_NS = SECONDS.toNanos(15);
+    private static final long KEEPALIVE_INTERVAL_NS = SECONDS.toNanos(5);
+    private static final BookTopic.Encoder TOP_ENCODER =
+            (previous, book) -> new UnsafeBuffer(FeedJson.encodeBook(book, Book.TOP_DEPTH));
+    private static final BookTopic.Encoder DEEP_ENCODER =
+            (previous, book) -> new UnsafeBuffer(FeedJson.encodeBook(book, Book.MAX_DEPTH));
+
+    private final EventLoop loop;
+    private final Conflator conflator;
+    private final List<Account> accounts;
+    private final byte[] loggedInMessage;
+    private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
+
+    public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Conflator conflator) {
+        this.loop = loop;
+        this.conflator = conflator;
+        this.accounts = cluster.getAccounts(AccessProtocol.FEED);
+        this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
+    }
+
+    public void listen(Endpoint endpoint) {
+        // Loads Netty's classes now, so that the first client does not pause every other subscriber.
+        WebSocketConnection.createChannel().finishAndReleaseAll();
+        loop.getNetwork().listen(endpoint, Subscriber::new);
+    }
+
+    private boolean isAuthorized(String username, String password) {
+        return accounts.stream()
+                .map(Account::credentials)
+                .anyMatch(credentials -> credentials.username().equals(username)
+                        && MessageDigest.isEqual(credentials.password().getBytes(UTF_8), password.getBytes(UTF_8)));
+    }
+
+    private final class Subscriber implements WebSocketConnection.Listener, UpdateSink {
+        private final WebSocketConnection connection;
+        private final Timer checkTimer = loop.createTimer(this::checkTimeouts);
+        private final Timer keepaliveTimer = loop.createTimer(() -> sendPing(0));
+        private @Nullable SubscriberSession session;
+        private long deadlineNs;
+        private boolean sentSinceCheck;
+
+        Subscriber(Socket socket) {
+            connection = new WebSocketConnection(loop, socket, this);
+            setDeadline(LOGIN_TIMEOUT_NS);
+            checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+        }
+
+        @Override
+        public void onText(String text) {
+            FeedRequest request = new FeedRequest(text);
+            String type = request.getText("type");
+            if (session == null && type.equals("login")) {
+                onLogin(request);
+            } else if (session != null && type.equals("subscribe")) {
+                request.checkFieldNames("symbols", "min_sequences");
+                for (long symbol : request.getSymbols()) {
+                    session.subscribe(symbol, request.getMinSequence(symbol));
+                }
+            } else if (session != null && type.equals("unsubscribe")) {
+                request.checkFieldNames("symbols");
+                request.getSymbols().forEach(session::unsubscribe);
+            } else {
+                connection.disconnect("type must be " + (session == null ? "login" : "subscribe or unsubscribe"));
+            }
+        }
+
+        @Override
+        public void onPong(long position) {
+            if (session != null) {
+                setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
+                session.onPong(position);
+            }
+        }
+
+        @Override
+        public void onClose() {
+            checkTimer.cancel();
+            keepaliveTimer.cancel();
+            if (session != null) {
+                session.close();
+                conflator.releaseConnection();
+            }
+        }
+
+        @Override
+        public int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs) {
+            DirectBuffer json = topic.getEncoding(depth == Book.TOP_DEPTH ? TOP_ENCODER : DEEP_ENCODER);
+            connection.sendText(json.byteArray(), json.capacity());
+            sentSinceCheck = true;
+            return json.capacity();
+        }
+
+        @Override
+        public void sendPing(long position) {
+            connection.sendPing(position);
+        }
+
+        @Override
+        public void sendRejection(long symbol, SubscribeRejectReason reason) {
+            connection.sendText(FeedJson.encodeRejection(symbol, reason));
+        }
+
+        private void onLogin(FeedRequest request) {
+            request.checkFieldNames("username", "password", "depth", "interval_ms");
+            Conflation conflation = request.getConflation();
+            if (!isAuthorized(request.getText("username"), request.getText("password"))) {
+                connection.disconnect("unknown username or wrong password");
+            } else if (!conflator.reserveConnection()) {
+                connection.disconnect(conflator.describeConnectionLimit());
+            } else {
+                session = conflator.openSession(conflation, this);
+                setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
+                keepaliveTimer.scheduleRepeating(KEEPALIVE_INTERVAL_NS);
+                connection.sendText(loggedInMessage);
+            }
+        }
+
+        private void setDeadline(long timeoutNs) {
+            deadlineNs = loop.getClock().getMonotonicNs() + timeoutNs;
+        }
+
+        private void checkTimeouts() {
+            if (loop.getNowNs() >= deadlineNs) {
+                connection.disconnect("no " + (session == null ? "login" : "pong") + " within the timeout");
+            } else if (session != null && !sentSinceCheck) {
+                connection.sendText(heartbeatMessage);
+            }
+            sentSinceCheck = false;
+        }
+    }
+}

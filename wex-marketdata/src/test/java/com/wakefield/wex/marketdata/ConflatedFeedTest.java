@@ -1,0 +1,150 @@
+package com.wakefield.wex.marketdata;
+
+import static com.wakefield.wex.marketdata.TestClusters.ACME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.transport.Credentials;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConflatedFeedTest {
+    private final SimulatedFeed feed = new SimulatedFeed(1, 1, 1, 1);
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "10,0", "1,100", "10,100"})
+    void shouldDeliverOnlyTrueBooksThroughThreeTiers(int depth, int intervalMs) {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, depth, intervalMs);
+
+        feed.tradeFor(2_000);
+        feed.waitUntil(subscriber::isCurrent);
+
+        assertThat(subscriber.client.findBook(ACME).getTradeCount()).isPositive();
+        assertThat(subscriber.staleCount).isZero();
+    }
+
+    @Test
+    void shouldSendEachBookAtMostOncePerInterval() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 250);
+        subscriber.updateCount = 0;
+
+        feed.tradeFor(2_000);
+
+        assertThat(subscriber.updateCount).isBetween(70, 80);
+    }
+
+    @Test
+    void shouldStartWithTheCurrentBookWithoutWaitingForTheInterval() {
+        feed.tradeFor(100);
+        feed.runFor(20);
+
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 60_000);
+
+        assertThat(subscriber.updateCount).isEqualTo(TestClusters.SYMBOLS.size());
+    }
+
+    @Test
+    void shouldShowNoBookBeforeAnImageThatIsDelayedDuringABurst() {
+        VerifyingSubscriber subscriber = feed.startSubscriber(0, 10, 0);
+        feed.getProcess("relay-1-0").pause();
+        subscriber.subscribe(ACME);
+        feed.tradeFor(200);
+        assertThat(subscriber.client.findBook(ACME)).isNull();
+
+        feed.getProcess("relay-1-0").resume();
+        feed.tradeFor(200);
+
+        feed.waitUntil(subscriber::isCurrent);
+    }
+
+    @Test
+    void shouldNotQueueUpdatesForAReaderThatStallsThroughASweep() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 100);
+        feed.tradeFor(2_000);
+
+        subscriber.process.pause();
+        subscriber.updateCount = 0;
+        feed.partition.enterOrder(ACME, Side.BUY, 1_000_000, 200_000);
+        feed.tradeFor(5_000);
+        subscriber.process.resume();
+        feed.waitUntil(subscriber::isCurrent);
+
+        assertThat(subscriber.updateCount)
+                .as("updates read, of 500 without credit")
+                .isLessThan(100);
+    }
+
+    @Test
+    void shouldReportTheTimeOfTheOldestConflatedEvent() {
+        VerifyingSubscriber immediate = feed.subscribeToAll(0, 1, 0);
+        VerifyingSubscriber conflated = feed.subscribeToAll(0, 1, 500);
+        feed.partition.enterOrder(ACME, Side.BUY, 100, 100_000);
+        feed.waitUntil(conflated::isCurrent);
+
+        feed.partition.enterOrder(ACME, Side.BUY, 200, 100_000);
+        feed.waitUntil(immediate::isCurrent);
+        long expectedTimestampNs = immediate.client.findBook(ACME).getTimestampNs();
+        feed.partition.enterOrder(ACME, Side.BUY, 300, 100_000);
+        feed.waitUntil(conflated::isCurrent);
+
+        assertThat(conflated.lastChangedSinceNs)
+                .isEqualTo(expectedTimestampNs)
+                .isLessThan(conflated.client.findBook(ACME).getTimestampNs());
+    }
+
+    @Test
+    void shouldNotServeACachedBookAfterItsLastSubscriberHasLeft() {
+        VerifyingSubscriber first = feed.subscribeToAll(0, 10, 0);
+        first.process.execute(() -> first.client.unsubscribe(Symbols.ALL));
+        feed.tradeFor(200);
+        feed.runFor(20);
+
+        VerifyingSubscriber second = feed.subscribeToAll(0, 10, 0);
+
+        assertThat(first.updateCount).isEqualTo(TestClusters.SYMBOLS.size());
+        assertThat(second.updateCount).isEqualTo(TestClusters.SYMBOLS.size());
+    }
+
+    @Test
+    void shouldRejectAnUnknownSymbolAndServeTheOthers() {
+        VerifyingSubscriber subscriber = feed.startSubscriber(0, 1, 0);
+
+        subscriber.subscribe(Symbols.encode("MISSING"));
+        subscriber.subscribe(ACME);
+        feed.waitUntil(subscriber::isCurrent);
+
+        assertThat(subscriber.errors).containsExactly("MISSING: UNKNOWN_SYMBOL");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "feed-1,wrong,20270108,unknown username or wrong password",
+        "itch-1,Password,20270108,unknown username or wrong password",
+        "feed-1,feed-password,20270107,trading day is 20270108"
+    })
+    void shouldRefuseAnInvalidLogin(String username, String password, int tradingDay, String expectedError) {
+        VerifyingSubscriber subscriber = new VerifyingSubscriber(
+                feed,
+                new FeedOptions(
+                        new FeedTopology(feed.cluster).getEdgeRelays(0),
+                        new Credentials(username, password),
+                        tradingDay,
+                        new Conflation(1, 0)));
+
+        subscriber.subscribe(ACME);
+        feed.runFor(1_000);
+
+        assertThat(subscriber.errors).isNotEmpty().allMatch(error -> error.contains(expectedError));
+        assertThat(subscriber.updateCount).isZero();
+    }
+}

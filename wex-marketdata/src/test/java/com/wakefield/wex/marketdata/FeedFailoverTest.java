@@ -1,0 +1,139 @@
+package com.wakefield.wex.marketdata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.client.feed.FailoverOptions;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FeedFailoverTest {
+    private SimulatedFeed feed;
+    private List<VerifyingSubscriber> subscribers;
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0", "relay-2-0"})
+    void shouldMoveAwayFromAKilledNode(String nodeName) {
+        startFeed(1);
+
+        feed.getProcess(nodeName).crash();
+        feed.tradeFor(100);
+
+        waitUntilAllAreCurrent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0", "relay-2-0"})
+    void shouldMoveAwayFromAFrozenNode(String nodeName) {
+        startFeed(1);
+
+        feed.getProcess(nodeName).pause();
+        feed.tradeFor(100);
+
+        waitUntilAllAreCurrent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replica-", "publisher-", "relay-1-", "relay-2-"})
+    void shouldMarkBooksStaleWhileAWholeTierIsFrozen(String namePrefix) {
+        startFeed(1);
+        List<SimulatedProcess> tier = feed.cluster.nodes().stream()
+                .map(NodeConfig::name)
+                .filter(name -> name.startsWith(namePrefix))
+                .map(feed::getProcess)
+                .toList();
+
+        tier.forEach(SimulatedProcess::pause);
+        feed.tradeFor(1_000);
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isEveryBookStale);
+        feed.runFor(9_000);
+        tier.forEach(SimulatedProcess::resume);
+
+        waitUntilAllAreCurrent();
+    }
+
+    @Test
+    void shouldLeaveARelayThatIsCutOffFromItsParents() {
+        startFeed(1);
+
+        feed.simulation.getNetwork().partition("relay-2-0", "relay-1-0");
+        feed.simulation.getNetwork().partition("relay-2-0", "relay-1-1");
+        feed.tradeFor(1_000);
+        feed.simulation.runFor(Duration.ofNanos(FailoverOptions.DEFAULTS.probeIntervalNs()));
+
+        assertThat(subscribers.get(0).staleCount).isPositive();
+        waitUntilAllAreCurrent();
+    }
+
+    @Test
+    void shouldNotGoBackwardsOnARelayThatLags() {
+        startFeed(1);
+        for (String parent : List.of("relay-1-0", "relay-1-1")) {
+            feed.simulation.getNetwork().getLink(parent, "relay-2-1").setBlocked(true);
+        }
+        feed.tradeFor(200);
+
+        feed.getProcess("relay-2-0").crash();
+        feed.runFor(300);
+
+        assertThat(subscribers.get(0).client.isReady()).isTrue();
+        assertThat(subscribers.get(0).isEveryBookStale()).isTrue();
+        feed.simulation.getNetwork().heal();
+        waitUntilAllAreCurrent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void shouldShowOnlyTrueBooksThroughRandomFaults(long seed) {
+        startFeed(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> names = feed.cluster.nodes().stream().map(NodeConfig::name).toList();
+
+        for (int step = 0; step < 60; step++) {
+            String name = names.get(random.nextInt(names.size()));
+            repairNode(name);
+            switch (random.nextInt(6)) {
+                case 0 -> feed.getProcess(name).crash();
+                case 1 -> feed.getProcess(name).pause();
+                case 2 -> feed.getProcess(name).getHost().losePower();
+                default -> {}
+            }
+            feed.tradeFor(50);
+            feed.runFor(random.nextInt(500));
+        }
+        names.forEach(this::repairNode);
+        feed.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    private void startFeed(long seed) {
+        feed = new SimulatedFeed(seed, 2, 2);
+        subscribers = List.of(feed.subscribeToAll(0, 10, 0), feed.subscribeToAll(1, 1, 20));
+        feed.tradeFor(200);
+    }
+
+    private void repairNode(String name) {
+        SimulatedProcess process = feed.getProcess(name);
+        if (!process.isAlive()) {
+            feed.startNode(name);
+        } else if (process.isPaused()) {
+            process.resume();
+        }
+    }
+
+    private void waitUntilAllAreCurrent() {
+        feed.waitUntil(() -> subscribers.stream().allMatch(VerifyingSubscriber::isCurrent));
+    }
+}

@@ -1,0 +1,187 @@
+package com.wakefield.wex.marketdata;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.io.ByteConnection;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Endpoint;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests the session layer and the bytes. A system test decodes the feed with third-party libraries. */
+class ItchFeedTest {
+    private static final String PUBLISHER = "publisher-0-0";
+    private static final String STANDBY = "publisher-0-1";
+
+    private final SimulatedFeed feed = new SimulatedFeed(1, 1);
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    @Test
+    void shouldEncodeAnOrderAndItsExecution() {
+        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        feed.runFor(10);
+
+        feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 300, 100_000);
+        feed.partition.enterOrder(TestClusters.ACME, Side.SELL, 100, 90_000);
+        feed.runFor(10);
+
+        assertThat(reader.getMessages())
+                .map(message -> message.charAt(0) + ":"
+                        + HexFormat.of().formatHex(message.substring(11).getBytes(ISO_8859_1)))
+                .containsExactly(
+                        "A:00000000000003e8" + "42" + "0000012c" + "41434d4520202020" + "000186a0",
+                        "E:00000000000003e8" + "00000064" + "00000000000003e8");
+    }
+
+    @Test
+    void shouldReplayTheSameBytesFromAnySequenceOnARestartedStandby() {
+        Reader live = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.tradeFor(3_000);
+        feed.getProcess(STANDBY).getHost().losePower();
+        feed.startNode(STANDBY);
+        feed.tradeFor(2_000);
+        feed.runFor(10);
+        List<String> expected = live.getMessages();
+
+        for (int sequence : List.of(1, 2, 777, 2_500, expected.size(), expected.size() + 1)) {
+            Reader replay = logIn(STANDBY, Service.ITCH, sequence);
+            feed.runFor(100);
+
+            assertThat(replay.packets.get(0)).isEqualTo("A270108P000%20d", sequence);
+            assertThat(replay.getMessages()).isEqualTo(expected.subList(sequence - 1, expected.size()));
+        }
+    }
+
+    @Test
+    void shouldServeAStalledReaderLaterWithoutDelayingAnother() {
+        feed.simulation.getNetwork().setSocketBufferBytes(4_000);
+        Reader stalled = logIn(PUBLISHER, Service.ITCH, 1);
+        Reader healthy = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.runFor(10);
+
+        stalled.process.pause();
+        feed.tradeFor(3_000);
+        assertThat(healthy.getMessages()).hasSizeGreaterThan(2_000);
+        stalled.process.resume();
+        feed.runFor(500);
+
+        assertThat(stalled.getMessages()).isEqualTo(healthy.getMessages());
+    }
+
+    @Test
+    void shouldEndASnapshotWithTheNextSequenceNumber() {
+        Reader live = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.tradeFor(500);
+        feed.runFor(10);
+
+        Reader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        feed.runFor(100);
+
+        assertThat(snapshot.getMessages())
+                .last()
+                .isEqualTo("G%20d".formatted(live.getMessages().size() + 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ITCH-1,pASSWORD,270108P000,1,A270108P000",
+        "itch-1,wrong,'',1,JA",
+        "feed-1,Password,'',1,JA",
+        "itch-1,Password,270107P000,1,JS",
+        "itch-1,Password,'',-1,JS",
+        "itch-1,Password,'',99999999999999999999,JS",
+        "itch-1,Password,'',1000000,JS"
+    })
+    void shouldAnswerALogin(String username, String password, String session, String sequence, String expected) {
+        Reader reader = new Reader(
+                PUBLISHER, Service.ITCH, "L%-6s%-10s%-10s%-20s15000".formatted(username, password, session, sequence));
+
+        feed.runFor(3_000);
+
+        assertThat(reader.packets.get(0)).startsWith(expected);
+        assertThat(reader.connection.isClosed()).isEqualTo(expected.startsWith("J"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Lshort,+truncated login", "Uorder,+unexpected packet type 85", "'',+packet has 2 bytes"})
+    void shouldExplainAMalformedPacketAndClose(String packet, String expected) {
+        Reader reader = new Reader(PUBLISHER, Service.ITCH, packet);
+
+        feed.waitUntil(reader.connection::isClosed);
+
+        assertThat(reader.packets).singleElement().asString().startsWith(expected);
+    }
+
+    @Test
+    void shouldSendHeartbeatsAndDropAReaderThatSendsNone() {
+        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+
+        feed.runFor(16_000);
+
+        assertThat(Collections.frequency(reader.packets, "H")).isGreaterThanOrEqualTo(14);
+        assertThat(reader.packets).last().isEqualTo("+no heartbeat within the timeout");
+    }
+
+    @Test
+    void shouldDisconnectInsteadOfServingADamagedBlock() {
+        feed.tradeFor(3_000);
+        feed.getDisk(PUBLISHER).flipBit("itch.log", 500, 0);
+
+        Reader reader = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.waitUntil(reader.connection::isClosed);
+
+        assertThat(reader.packets).containsExactly("+this publisher cannot read its stored messages");
+    }
+
+    private Reader logIn(String publisher, Service service, long sequence) {
+        return new Reader(publisher, service, "Litch-1Password  %10s%20d".formatted("", sequence));
+    }
+
+    /** Sends one packet and collects the packets that it receives, with one character per byte. */
+    private final class Reader implements ByteConnection.Handler {
+        final SimulatedProcess process = feed.simulation.startProcess("reader");
+        final List<String> packets = new ArrayList<>();
+        final ByteConnection connection;
+
+        Reader(String publisher, Service service, String packet) {
+            Endpoint endpoint = feed.getConfig(publisher).getEndpoint(service);
+            connection = new ByteConnection(process.getLoop().getNetwork().connect(endpoint), this);
+            connection.appendBytes(ISO_8859_1.encode("\0" + (char) packet.length() + packet));
+            process.execute(connection::flush);
+        }
+
+        List<String> getMessages() {
+            return packets.stream()
+                    .filter(packet -> packet.startsWith("S"))
+                    .map(packet -> packet.substring(1))
+                    .toList();
+        }
+
+        @Override
+        public void onInput(ByteBuffer input) {
+            while (input.remaining() > Short.BYTES
+                    && input.remaining() >= Short.BYTES + input.getShort(input.position())) {
+                byte[] packet = new byte[input.getShort()];
+                input.get(packet);
+                packets.add(new String(packet, ISO_8859_1));
+            }
+        }
+
+        @Override
+        public void onClose() {}
+    }
+}

@@ -1,0 +1,256 @@
+package com.wakefield.wex.marketdata;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.checker.reference.ReferenceExchange;
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.TradingStatus;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
+import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Three mock replicas that serve one in-memory journal, and the reference books of that journal. */
+final class MockPartition {
+    static final int TRADING_DAY = 20270108;
+
+    private static final int SESSION = 1;
+    private static final long START_TIME_NS = 1_799_418_600_000_000_000L;
+
+    private final ReferenceExchange reference = new ReferenceExchange(report -> {});
+    private final NavigableMap<Long, UnsafeBuffer> entries = new TreeMap<>();
+    private final Map<BookKey, String> trueBooks = new HashMap<>();
+    private final List<Long> symbols;
+    private final List<Long> orderSymbols = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long endPosition;
+
+    private record BookKey(long symbol, long sequence, int depth) {}
+
+    MockPartition(List<Listing> listings) {
+        symbols = listings.stream()
+                .map(listing -> Symbols.encode(listing.symbol()))
+                .toList();
+        appendInput(
+                new StartDayInputEncoder(),
+                input -> input.tradingDay(TRADING_DAY)
+                        .maxOpenOrdersPerSession(1_000_000)
+                        .rulesVersion(MarketRules.VERSION));
+        appendInput(new LoginInputEncoder(), input -> input.session(SESSION).loginNumber(1));
+        for (long symbol : symbols) {
+            appendInput(
+                    new ListSymbolInputEncoder(), input -> input.symbol(symbol).referencePrice(100_000));
+            recordTrueBook(symbol);
+        }
+    }
+
+    void enterOrder(long symbol, Side side, int quantity, int price) {
+        appendOrder(
+                symbol,
+                request -> request.action(Action.ENTER)
+                        .orderId(assignOrderId(symbol))
+                        .side(side)
+                        .quantity(quantity)
+                        .price(price));
+    }
+
+    /** Appends an enter, a replace, a cancel or a partial cancel. Some of them sweep several levels. */
+    void appendRandomOrder() {
+        int quantity = 100 * random.nextInt(1, 10);
+        int priceOffset = 100 * random.nextInt(-3, 15);
+        if (orderSymbols.isEmpty() || random.nextBoolean()) {
+            boolean buy = random.nextBoolean();
+            enterOrder(
+                    symbols.get(random.nextInt(symbols.size())),
+                    buy ? Side.BUY : Side.SELL,
+                    quantity,
+                    100_000 + (buy ? -priceOffset : priceOffset));
+            return;
+        }
+        int targetId = 1 + random.nextInt(Math.max(0, orderSymbols.size() - 200), orderSymbols.size());
+        long symbol = orderSymbols.get(targetId - 1);
+        if (random.nextBoolean()) {
+            appendOrder(
+                    symbol,
+                    request -> request.action(Action.CANCEL)
+                            .firstOrderId(targetId)
+                            .quantity(random.nextBoolean() ? 0 : 100));
+        } else {
+            appendOrder(
+                    symbol,
+                    request -> request.action(Action.REPLACE)
+                            .orderId(assignOrderId(symbol))
+                            .firstOrderId(targetId)
+                            .quantity(quantity)
+                            .price(100_000 + priceOffset));
+        }
+    }
+
+    /** Returns the book after the whole input that ended at {@code sequence}, or null if no input ended there. */
+    String findTrueBook(long symbol, long sequence, int depth) {
+        return trueBooks.get(new BookKey(symbol, sequence, depth));
+    }
+
+    long getSequence(long symbol) {
+        return reference.findBook(symbol).getSymbolSequence();
+    }
+
+    long getEndPosition() {
+        return endPosition;
+    }
+
+    private long assignOrderId(long symbol) {
+        orderSymbols.add(symbol);
+        return orderSymbols.size();
+    }
+
+    private void appendOrder(long symbol, Consumer<RequestEncoder> fields) {
+        appendInput(
+                new OrderInputEncoder(),
+                input -> fields.accept(
+                        input.session(SESSION).loginNumber(1).request().symbol(symbol)));
+        recordTrueBook(symbol);
+    }
+
+    private <T extends MessageEncoderFlyweight> void appendInput(T encoder, Consumer<T> fields) {
+        UnsafeBuffer entry =
+                new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + Frame.HEADER_LENGTH + encoder.sbeBlockLength()]);
+        entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity(), LITTLE_ENDIAN);
+        entry.putByte(LogRecord.VERSION_OFFSET, (byte) LogRecord.FORMAT_VERSION);
+        entry.putLong(LogRecord.POSITION_OFFSET, endPosition, LITTLE_ENDIAN);
+        entry.putLong(LogRecord.EPOCH_OFFSET, 1, LITTLE_ENDIAN);
+        entry.putLong(LogRecord.TIMESTAMP_OFFSET, START_TIME_NS + endPosition, LITTLE_ENDIAN);
+        fields.accept(Frame.encode(encoder, entry, LogRecord.HEADER_LENGTH, 0));
+        new LogRecord().wrap(entry, 0).forEachInput(new Frame(), reference);
+        entries.put(endPosition, entry);
+        endPosition += entry.capacity();
+    }
+
+    private void recordTrueBook(long symbol) {
+        ReferenceBook source = reference.findBook(symbol);
+        for (int depth : List.of(Book.TOP_DEPTH, Book.MAX_DEPTH)) {
+            Book book = new Book(symbol);
+            book.setLastEvent(source.getSymbolSequence(), 0);
+            book.setStatus(TradingStatus.TRADING);
+            book.setTrades(
+                    source.getVolume(),
+                    source.getTradeCount(),
+                    source.getLastTradePrice(),
+                    source.getLastTradeQuantity());
+            Map.of(Side.BUY, book.getBids(), Side.SELL, book.getAsks())
+                    .forEach((side, levels) -> source.getLevels(side).stream()
+                            .limit(depth)
+                            .forEach(level ->
+                                    levels.addLevel(level.getPrice(), level.getQuantity(), level.getOrderCount())));
+            trueBooks.put(new BookKey(symbol, book.getSequence(), depth), book.toString());
+        }
+    }
+
+    /** Serves the journal to publishers at up to 20 entries per millisecond. */
+    final class MockReplica implements Acceptor, ConnectionHandler {
+        private final Set<Connection> connections = new LinkedHashSet<>();
+        private final Map<Connection, Long> positions = new LinkedHashMap<>();
+        private ReplicaRole role;
+        private long lastSubscribedPosition = -1;
+
+        MockReplica(EventLoop loop, NodeConfig node, ReplicaRole role) {
+            this.role = role;
+            loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, this);
+            loop.createTimer(() -> positions.replaceAll(this::sendEntries)).scheduleRepeating(MILLISECONDS.toNanos(1));
+        }
+
+        int getSubscriberCount() {
+            return positions.size();
+        }
+
+        long getLastSubscribedPosition() {
+            return lastSubscribedPosition;
+        }
+
+        void setRole(ReplicaRole role) {
+            this.role = role;
+            connections.forEach(this::onOpen);
+        }
+
+        @Override
+        public String findPassword(String username) {
+            return TestClusters.SECRET;
+        }
+
+        @Override
+        public ConnectionHandler accept(Connection connection, String username) {
+            connections.add(connection);
+            return this;
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            connection
+                    .append(new ReplicaStatusEncoder())
+                    .epoch(1)
+                    .tradingDay(TRADING_DAY)
+                    .partition(0)
+                    .role(role);
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            lastSubscribedPosition = frame.decode(new SubscribeJournalDecoder()).position();
+            positions.put(connection, lastSubscribedPosition);
+            connection.append(new SavedEntriesEncoder()).savedPosition(endPosition);
+        }
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {
+            connections.remove(connection);
+            positions.remove(connection);
+        }
+
+        private long sendEntries(Connection connection, long startPosition) {
+            long position = startPosition;
+            for (int count = 0; count < 20 && position < endPosition && role != ReplicaRole.RECOVERING; count++) {
+                UnsafeBuffer entry = entries.get(position);
+                connection
+                        .append(new SavedEntriesEncoder(), entry, 0, entry.capacity())
+                        .savedPosition(endPosition);
+                position += entry.capacity();
+            }
+            return position;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package com.wakefield.wex.marketdata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.DiskFile;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PublisherNodeTest {
+    private static final String PUBLISHER = "publisher-0-0";
+
+    private final SimulatedFeed feed = new SimulatedFeed(1, 1);
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    @Test
+    void shouldSpreadPublishersOverTheBackups() {
+        feed.tradeFor(200);
+
+        assertThat(getSubscriberCounts()).containsExactly(0, 1, 1);
+    }
+
+    @Test
+    void shouldFollowThePrimaryOnlyWhileNoBackupServes() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+
+        feed.getProcess("replica-0-1").crash();
+        feed.getProcess("replica-0-2").execute(() -> feed.getReplica(2).setRole(ReplicaRole.RECOVERING));
+        feed.tradeFor(20);
+        assertThat(feed.getReplica(0).getSubscriberCount()).isEqualTo(2);
+        feed.startNode("replica-0-1");
+        feed.tradeFor(400);
+
+        assertThat(getSubscriberCounts()).containsExactly(0, 2, 0);
+        assertThat(subscriber.staleCount).isZero();
+    }
+
+    @Test
+    void shouldPublishBooksAsStaleWhileItReplays() {
+        feed.getProcess(PUBLISHER).crash();
+        feed.getProcess("publisher-0-1").crash();
+        IntStream.range(0, 15_000).forEach(index -> feed.partition.appendRandomOrder());
+        VerifyingSubscriber subscriber = feed.startSubscriber(0, 10, 0);
+        subscriber.subscribe(Symbols.ALL);
+
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+
+        assertThat(subscriber.staleCount).isPositive().isEqualTo(subscriber.updateCount);
+        feed.waitUntil(subscriber::isCurrent);
+    }
+
+    @Test
+    void shouldResumeFromItsCheckpointAfterAPowerLoss() {
+        feed.tradeFor(3_000);
+
+        feed.getProcess(PUBLISHER).getHost().losePower();
+
+        assertThat(restartAlone()).isGreaterThan(feed.partition.getEndPosition() / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint", "itch.log"})
+    void shouldReplayTheWholeJournalIfAFileIsTruncated(String fileName) {
+        feed.tradeFor(3_000);
+        feed.getProcess(PUBLISHER).crash();
+
+        try (DiskFile file = feed.getDisk(PUBLISHER).open(fileName)) {
+            file.truncate(100);
+        }
+
+        assertThat(restartAlone()).isZero();
+    }
+
+    /** Restarts the publisher with one replica and no standby, verifies its books, and returns its start position. */
+    private long restartAlone() {
+        Stream.of("publisher-0-1", "replica-0-1", "replica-0-2")
+                .map(feed::getProcess)
+                .forEach(SimulatedProcess::crash);
+        feed.startNode(PUBLISHER);
+        feed.tradeFor(2_000);
+        feed.subscribeToAll(0, 10, 0);
+        return feed.getReplica(0).getLastSubscribedPosition();
+    }
+
+    private List<Integer> getSubscriberCounts() {
+        return IntStream.range(0, 3)
+                .mapToObj(index -> feed.getReplica(index).getSubscriberCount())
+                .toList();
+    }
+}

@@ -1,0 +1,122 @@
+package com.wakefield.wex.marketdata;
+
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** Real publishers and relays behind a {@link MockPartition}, on a simulated network. */
+final class SimulatedFeed implements AutoCloseable {
+    final Simulation simulation;
+    final ClusterConfig cluster;
+    final MockPartition partition = new MockPartition(TestClusters.LISTINGS);
+
+    private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
+    private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private final Map<String, MockPartition.MockReplica> replicas = new LinkedHashMap<>();
+
+    SimulatedFeed(long seed, Integer... relaysPerTier) {
+        simulation = new Simulation(seed);
+        cluster = TestClusters.createSimulated(List.of(relaysPerTier));
+        cluster.nodes().forEach(node -> startNode(node.name()));
+        waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
+    }
+
+    NodeConfig getConfig(String name) {
+        return cluster.nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void startNode(String name) {
+        NodeConfig config = getConfig(name);
+        SimulatedProcess process = simulation.startProcess(name);
+        processes.put(name, process);
+        EventLoop loop = process.getLoop();
+        switch (config.kind()) {
+            case REPLICA ->
+                replicas.put(
+                        name,
+                        partition
+                        .new MockReplica(
+                                loop, config, name.equals("replica-0-0") ? ReplicaRole.PRIMARY : ReplicaRole.BACKUP));
+            case PUBLISHER -> addNode(name, new PublisherNode(loop, getDisk(name), cluster, config));
+            case RELAY -> addNode(name, new RelayNode(loop, cluster, config));
+            default -> {}
+        }
+    }
+
+    SimulatedProcess getProcess(String name) {
+        return processes.get(name);
+    }
+
+    SimulatedDisk getDisk(String name) {
+        return simulation.getHost(name).getDisk("data");
+    }
+
+    Node getNode(String name) {
+        return nodes.get(name);
+    }
+
+    MockPartition.MockReplica getReplica(int index) {
+        return replicas.get("replica-0-" + index);
+    }
+
+    /** Starts a subscriber of all symbols, and waits for its books. */
+    VerifyingSubscriber subscribeToAll(int subscriberIndex, int depth, int intervalMs) {
+        VerifyingSubscriber subscriber = startSubscriber(subscriberIndex, depth, intervalMs);
+        subscriber.subscribe(Symbols.ALL);
+        waitUntil(subscriber::isCurrent);
+        return subscriber;
+    }
+
+    VerifyingSubscriber startSubscriber(int subscriberIndex, int depth, int intervalMs) {
+        return new VerifyingSubscriber(
+                this,
+                new FeedOptions(
+                        new FeedTopology(cluster).getEdgeRelays(subscriberIndex),
+                        TestClusters.FEED_CREDENTIALS,
+                        cluster.tradingDay(),
+                        new Conflation(depth, intervalMs)));
+    }
+
+    /** Runs with one random order per millisecond. */
+    void tradeFor(int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            partition.appendRandomOrder();
+            runFor(1);
+        }
+    }
+
+    void runFor(int durationMs) {
+        simulation.runFor(Duration.ofMillis(durationMs));
+    }
+
+    /** Runs until {@code condition} holds, and fails if that takes more than one simulated second. */
+    void waitUntil(BooleanSupplier condition) {
+        simulation.runUntil(condition, Duration.ofSeconds(1));
+    }
+
+    @Override
+    public void close() {
+        processes.values().stream().filter(SimulatedProcess::isAlive).forEach(SimulatedProcess::crash);
+    }
+
+    private void addNode(String name, Node node) {
+        nodes.put(name, node);
+        processes.get(name).addExitHook(node::close);
+    }
+}

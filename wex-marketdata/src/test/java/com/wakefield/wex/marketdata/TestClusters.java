@@ -1,0 +1,76 @@
+package com.wakefield.wex.marketdata;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.Platform;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Configurations of one partition with two publishers and ten symbols. */
+final class TestClusters {
+    static final String SECRET = "cluster-secret";
+    static final Credentials FEED_CREDENTIALS = new Credentials("feed-1", "feed-password");
+    static final Credentials ITCH_CREDENTIALS = new Credentials("itch-1", "Password");
+    static final List<Listing> LISTINGS = Listings.assignPartitions(Listings.generate(10), 1);
+    static final List<Long> SYMBOLS =
+            LISTINGS.stream().map(listing -> Symbols.encode(listing.symbol())).toList();
+    static final long ACME = Symbols.encode("ACME");
+    static final int CHECKPOINT_INTERVAL_BYTES = 50_000;
+
+    private TestClusters() {}
+
+    /** Returns a cluster in which each node has a simulated host of its own name. */
+    static ClusterConfig createSimulated(List<Integer> relaysPerTier) {
+        return createCluster(relaysPerTier, NodeConfig::name, port -> port);
+    }
+
+    /** Returns a cluster with one relay, on free loopback ports. */
+    static ClusterConfig createOnLoopback() {
+        try (Platform platform = new SystemPlatform()) {
+            Endpoint anyPort = new Endpoint("127.0.0.1", 0);
+            return createCluster(
+                    List.of(1),
+                    node -> anyPort.host(),
+                    port -> platform.getNetwork()
+                            .listen(anyPort, Socket::close)
+                            .getEndpoint()
+                            .port());
+        }
+    }
+
+    private static ClusterConfig createCluster(
+            List<Integer> relaysPerTier,
+            Function<NodeConfig, String> hostMapper,
+            Function<Integer, Integer> portMapper) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (NodeConfig node : NodePlanner.planNodes(new NodeCounts(1, 1, 2, relaysPerTier), List.of("host"), 1_000)) {
+            Map<Service, Integer> ports = new TreeMap<>(node.ports());
+            ports.replaceAll((service, port) -> portMapper.apply(port));
+            nodes.add(new NodeConfig(
+                    node.name(), node.kind(), hostMapper.apply(node), ports, node.partition(), node.tier(), 1));
+        }
+        List<Account> accounts = List.of(
+                new Account(2, "member-1", AccessProtocol.FEED, FEED_CREDENTIALS),
+                new Account(3, "member-1", AccessProtocol.ITCH, ITCH_CREDENTIALS));
+        ClusterSettings settings = SettingsTable.replaceValue(
+                ClusterSettings.DEFAULTS, "snapshot_interval_bytes", Integer.toString(CHECKPOINT_INTERVAL_BYTES));
+        return new ClusterConfig(MockPartition.TRADING_DAY, settings, nodes, LISTINGS, accounts, SECRET);
+    }
+}

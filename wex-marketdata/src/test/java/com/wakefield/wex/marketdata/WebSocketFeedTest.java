@@ -1,0 +1,217 @@
+package com.wakefield.wex.marketdata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The JDK's WebSocket client against a real relay, whose event loop runs on the test's thread. */
+class WebSocketFeedTest {
+    private static final String LOGIN =
+            "{'type':'login','username':'feed-1','password':'feed-password','depth':10,'interval_ms':0}";
+    private static final String SUBSCRIBE = "{'type':'subscribe','symbols':['ACME']}";
+    private static final long TIMEOUT_NS = SECONDS.toNanos(60);
+
+    private final ClusterConfig cluster = TestClusters.createOnLoopback();
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final MockPartition partition = new MockPartition(TestClusters.LISTINGS);
+    private final NodeConfig relay = cluster.getNodes(NodeKind.RELAY).get(0);
+    private PublisherNode publisher;
+
+    @BeforeEach
+    void startNodes(@TempDir Path dataDirectory) {
+        cluster.getReplicas(0).forEach(replica -> partition.new MockReplica(loop, replica, ReplicaRole.BACKUP));
+        publisher = new PublisherNode(
+                loop,
+                new FileSystemDisk(dataDirectory),
+                cluster,
+                cluster.getNodes(NodeKind.PUBLISHER).get(0));
+        waitUntil(new RelayNode(loop, cluster, relay)::isReady);
+    }
+
+    @AfterEach
+    void stopNodes() {
+        loop.close();
+        publisher.close();
+    }
+
+    @Test
+    void shouldFollowABook() {
+        Client client = new Client(LOGIN, SUBSCRIBE);
+        client.waitForMessage("'symbol_sequence':0,");
+
+        partition.enterOrder(TestClusters.ACME, Side.BUY, 300, 102_500);
+        partition.enterOrder(TestClusters.ACME, Side.BUY, 50, 1);
+        partition.enterOrder(TestClusters.ACME, Side.SELL, 100, 100_000);
+
+        assertThat(client.waitForMessage("'symbol_sequence':4,"))
+                .startsWith("{'type':'book','symbol':'ACME',")
+                .endsWith("'bids':[['10.25',200,1],['0.0001',50,1]],'asks':[],"
+                        + "'last_price':'10.25','last_quantity':100,'volume':100,'trade_count':1}");
+        assertThat(client.messages.get(0)).isEqualTo("{'type':'logged_in','version':1,'trading_day':20270108}");
+    }
+
+    @Test
+    void shouldConflateForAClientThatStopsReading() {
+        Client stalled = new Client(LOGIN, SUBSCRIBE);
+        Client healthy = new Client(LOGIN, SUBSCRIBE);
+        stalled.waitForMessage("'type':'book'");
+
+        stalled.reading = false;
+        for (int sequence = 1; sequence <= 100; sequence++) {
+            partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+            healthy.waitForMessage("'symbol_sequence':" + sequence + ",");
+        }
+        stalled.socket.request(Long.MAX_VALUE);
+        stalled.waitForMessage("'symbol_sequence':100,");
+
+        assertThat(stalled.messages)
+                .filteredOn(message -> message.contains("'book'"))
+                .hasSizeLessThan(15);
+    }
+
+    @Test
+    void shouldWithholdBooksBelowTheMinimumSequence() {
+        Client client =
+                new Client(LOGIN, "{'type':'subscribe','symbols':['ACME','MISSING'],'min_sequences':{'ACME':1}}");
+        client.waitForMessage("{'type':'rejected','symbol':'MISSING','reason':'unknown_symbol'}");
+        new Client(LOGIN, SUBSCRIBE).waitForMessage("'symbol_sequence':0,");
+
+        partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+
+        assertThat(client.waitForMessage("'type':'book'")).contains("'symbol_sequence':1,");
+    }
+
+    @Test
+    void shouldExplainEachInvalidRequestAndCloseOnlyThatConnection() {
+        Client healthy = new Client(LOGIN, SUBSCRIBE);
+        Map<List<String>, String> expectedErrors = Map.of(
+                List.of("{"), "invalid JSON",
+                List.of(""), "type must be a string",
+                List.of(SUBSCRIBE), "type must be login",
+                List.of(LOGIN.replace("feed-password", "wrong")), "unknown username or wrong password",
+                List.of(LOGIN.replace("10", "5")), "depth is 5, expected 1 or 10",
+                List.of(LOGIN.replace("interval_ms", "interval")), "unknown field 'interval'",
+                List.of(LOGIN, "{'type':'subscribe','symbols':'ACME'}"), "symbols must be an array",
+                List.of(LOGIN, "{'type':'subscribe','symbols':['NINECHARS']}"), "must have 1 to 8 characters");
+
+        expectedErrors.forEach((requests, expectedError) -> {
+            Client client = new Client(requests.toArray(String[]::new));
+            assertThat(client.waitForMessage("'type':'error'")).contains(expectedError);
+            client.waitForMessage("closed 1008");
+        });
+
+        partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+        healthy.waitForMessage("'symbol_sequence':1,");
+    }
+
+    @Test
+    void shouldCompleteTheClosingHandshake() {
+        Client client = new Client(LOGIN);
+
+        client.socket.sendClose(WebSocket.NORMAL_CLOSURE, "");
+
+        assertThat(client.waitForMessage("closed")).isEqualTo("closed 1000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET / HTTP/1.1\r\n\r\n", "GET /feed HTTP/1.1\r\n\r\n", "not http\r\n\r\n"})
+    void shouldAnswerOtherHttpRequestsWithAnError(String request) throws Exception {
+        Endpoint endpoint = relay.getEndpoint(Service.WEBSOCKET);
+        try (SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()))) {
+            channel.write(UTF_8.encode(request));
+            FutureTask<byte[]> response = new FutureTask<>(channel.socket().getInputStream()::readAllBytes);
+            new Thread(response).start();
+            waitUntil(response::isDone);
+
+            assertThat(new String(response.get(), UTF_8)).containsPattern("^HTTP/1.. 400 ");
+        }
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        long deadlineNs = loop.getClock().getMonotonicNs() + TIMEOUT_NS;
+        loop.runUntil(() -> condition.getAsBoolean() || loop.getNowNs() > deadlineNs, 0);
+        assertThat(condition.getAsBoolean())
+                .as("condition holds before the timeout")
+                .isTrue();
+    }
+
+    /** Exchanges JSON that is written with single quotes. */
+    private final class Client implements WebSocket.Listener {
+        final List<String> messages = new CopyOnWriteArrayList<>();
+        final StringBuilder partialMessage = new StringBuilder();
+        final WebSocket socket;
+        volatile boolean reading = true;
+
+        Client(String... requests) {
+            URI uri = URI.create("ws://" + relay.getEndpoint(Service.WEBSOCKET) + "/feed");
+            CompletableFuture<WebSocket> opened =
+                    HttpClient.newHttpClient().newWebSocketBuilder().buildAsync(uri, this);
+            waitUntil(opened::isDone);
+            socket = opened.join();
+            for (String request : requests) {
+                socket.sendText(request.replace('\'', '"'), true).join();
+            }
+        }
+
+        String waitForMessage(String expectedPart) {
+            waitUntil(() -> findMessage(expectedPart).isPresent());
+            return findMessage(expectedPart).orElseThrow();
+        }
+
+        @Override
+        public CompletionStage<?> onText(WebSocket source, CharSequence text, boolean last) {
+            partialMessage.append(text);
+            if (last) {
+                messages.add(partialMessage.toString().replace('"', '\''));
+                partialMessage.setLength(0);
+            }
+            if (reading) {
+                source.request(1);
+            }
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket source, int statusCode, String reason) {
+            messages.add("closed " + statusCode);
+            return null;
+        }
+
+        private Optional<String> findMessage(String expectedPart) {
+            return messages.stream()
+                    .filter(message -> message.contains(expectedPart))
+                    .findFirst();
+        }
+    }
+}

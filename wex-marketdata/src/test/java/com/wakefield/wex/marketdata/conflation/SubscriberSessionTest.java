@@ -1,0 +1,181 @@
+package com.wakefield.wex.marketdata.conflation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubscriberSessionTest {
+    private static final int UPDATE_LENGTH = 150;
+    private static final List<Listing> LISTINGS = Listings.generate(10);
+    private static final List<Long> SYMBOLS =
+            LISTINGS.stream().map(listing -> Symbols.encode(listing.symbol())).toList();
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess process = simulation.startProcess("relay");
+    private final CountingSource source = new CountingSource();
+    private final Conflator conflator = new Conflator(process.getLoop(), LISTINGS, source, new FeedLimits(2, 25));
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 50, 500})
+    void shouldKeepUnreadBytesBelow400MsOfAnyReadRate(int bytesPerMs) {
+        Reader reader = new Reader(Symbols.ALL);
+
+        for (int elapsedMs = 0; elapsedMs < 5_000; elapsedMs++) {
+            runMillisecond(() -> {
+                SYMBOLS.forEach(symbol -> conflator.markChanged(symbol, 0));
+                reader.readBytes(bytesPerMs);
+            });
+            assertThat(reader.sentPosition - reader.readPosition).isLessThan(400L * bytesPerMs);
+        }
+
+        assertThat(reader.readPosition).as("bytes read").isGreaterThan(4_900L * bytesPerMs);
+    }
+
+    @Test
+    void shouldNotLetAHotSymbolStarveAQuietOne() {
+        Reader reader = new Reader(Symbols.ALL);
+        long hotSymbol = SYMBOLS.get(0);
+        long quietSymbol = SYMBOLS.get(1);
+        Runnable tradeHotSymbol = () -> {
+            conflator.markChanged(hotSymbol, 0);
+            reader.readBytes(5);
+        };
+        IntStream.range(0, 1_000).forEach(index -> runMillisecond(tradeHotSymbol));
+
+        reader.sentSymbols.clear();
+        runMillisecond(() -> conflator.markChanged(quietSymbol, 0));
+        IntStream.range(0, 500).forEach(index -> runMillisecond(tradeHotSymbol));
+
+        assertThat(reader.sentSymbols.subList(0, 2)).contains(quietSymbol);
+    }
+
+    @Test
+    void shouldReadAndEncodeAVersionOnceForAllSubscribers() {
+        List<Reader> readers =
+                Stream.generate(() -> new Reader(SYMBOLS.get(0))).limit(5).toList();
+
+        runMillisecond(() -> conflator.markChanged(SYMBOLS.get(0), 0));
+
+        assertThat(readers).allMatch(reader -> reader.sentSymbols.size() == 2);
+        assertThat(source.readCount).isEqualTo(2);
+        assertThat(source.encodeCount).isEqualTo(2);
+    }
+
+    @Test
+    void shouldSubscribeUpstreamOnlyWhileASymbolHasSubscribers() {
+        Reader first = new Reader(SYMBOLS.get(0));
+        Reader second = new Reader(SYMBOLS.get(0));
+
+        first.session.close();
+        assertThat(source.symbols).containsExactly(SYMBOLS.get(0));
+        second.session.unsubscribe(SYMBOLS.get(0));
+
+        assertThat(source.symbols).isEmpty();
+    }
+
+    @Test
+    void shouldRejectSubscriptionsPastTheLimitUntilOthersEnd() {
+        Reader first = new Reader(Symbols.ALL);
+        new Reader(Symbols.ALL);
+
+        assertThat(new Reader(Symbols.ALL).rejection).isEqualTo(SubscribeRejectReason.SUBSCRIPTION_LIMIT);
+        first.session.close();
+        assertThat(new Reader(Symbols.ALL).rejection).isNull();
+    }
+
+    @Test
+    void shouldRefuseConnectionsPastTheLimitUntilOthersEnd() {
+        assertThat(Stream.generate(conflator::reserveConnection).limit(3)).containsExactly(true, true, false);
+        conflator.releaseConnection();
+        assertThat(conflator.reserveConnection()).isTrue();
+    }
+
+    private void runMillisecond(Runnable task) {
+        process.execute(task);
+        simulation.runFor(Duration.ofMillis(1));
+    }
+
+    private final class CountingSource implements BookSource, BookTopic.Encoder {
+        final List<Long> symbols = new ArrayList<>();
+        int readCount;
+        int encodeCount;
+
+        @Override
+        public void subscribe(long symbol) {
+            symbols.add(symbol);
+            conflator.markChanged(symbol, 0);
+        }
+
+        @Override
+        public void unsubscribe(long symbol) {
+            symbols.remove(symbol);
+        }
+
+        @Override
+        public void readBook(Book target) {
+            readCount++;
+        }
+
+        @Override
+        public DirectBuffer encode(Book previous, Book current) {
+            encodeCount++;
+            return new UnsafeBuffer(new byte[UPDATE_LENGTH]);
+        }
+    }
+
+    private final class Reader implements UpdateSink {
+        final SubscriberSession session = conflator.openSession(new Conflation(10, 0), this);
+        final List<Long> sentSymbols = new ArrayList<>();
+        final Queue<Long> pings = new ArrayDeque<>();
+        SubscribeRejectReason rejection;
+        long sentPosition;
+        long readPosition;
+
+        Reader(long symbol) {
+            runMillisecond(() -> session.subscribe(symbol, 0));
+        }
+
+        void readBytes(int length) {
+            readPosition = Math.min(sentPosition, readPosition + length);
+            while (!pings.isEmpty() && pings.peek() <= readPosition) {
+                session.onPong(pings.remove());
+            }
+        }
+
+        @Override
+        public int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs) {
+            sentSymbols.add(topic.getSymbol());
+            sentPosition += topic.getEncoding(source).capacity();
+            return UPDATE_LENGTH;
+        }
+
+        @Override
+        public void sendPing(long position) {
+            pings.add(position);
+        }
+
+        @Override
+        public void sendRejection(long symbol, SubscribeRejectReason reason) {
+            rejection = reason;
+        }
+    }
+}
