@@ -36,19 +36,24 @@ public record HistoryFile(Path path) implements History {
                 path, openChannel(path, StandardOpenOption.WRITE), measureOriginNs(monotonicClockNs)));
     }
 
-    /** Returns the histories in {@code outputDirectory}, sorted by name. Throws if there are none. */
+    /** Returns the histories in {@code outputDirectory}, sorted by name. */
     public static List<HistoryFile> findAll(Path outputDirectory) throws IOException {
         try (Stream<Path> paths = Files.list(outputDirectory)) {
-            List<HistoryFile> histories = paths.filter(path -> path.toString().endsWith(SUFFIX))
+            return paths.filter(path -> path.toString().endsWith(SUFFIX))
                     .sorted()
                     .map(HistoryFile::new)
                     .toList();
-            if (histories.isEmpty()) {
-                throw new IOException(
-                        outputDirectory + " has no " + SUFFIX + " files; expected an output directory of 'wex load'");
-            }
-            return histories;
         }
+    }
+
+    /** Like {@link #findAll}, but throws if there is no history. */
+    public static List<HistoryFile> findAtLeastOne(Path outputDirectory) throws IOException {
+        List<HistoryFile> histories = findAll(outputDirectory);
+        if (histories.isEmpty()) {
+            throw new IOException(
+                    outputDirectory + " has no " + SUFFIX + " files; expected an output directory of 'wex load'");
+        }
+        return histories;
     }
 
     @Override

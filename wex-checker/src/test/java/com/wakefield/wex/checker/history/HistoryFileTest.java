@@ -31,6 +31,11 @@ class HistoryFileTest {
     }
 
     @Test
+    void shouldFindNoHistoryInAnEmptyDirectory(@TempDir Path emptyDirectory) throws IOException {
+        assertThat(HistoryFile.findAll(emptyDirectory)).isEmpty();
+    }
+
+    @Test
     void shouldReadWhatWasRecorded() {
         assertThat(readDigests()).isEqualTo(recordedDigests);
     }

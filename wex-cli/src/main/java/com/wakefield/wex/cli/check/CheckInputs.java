@@ -41,7 +41,7 @@ public record CheckInputs(
             if (Files.isRegularFile(path)) {
                 remote = remote.merge(DigestFile.read(path));
             } else {
-                histories.addAll(HistoryFile.findAll(path));
+                histories.addAll(HistoryFile.findAtLeastOne(path));
             }
         }
         List<ReplicaJournal> journals =

@@ -24,7 +24,7 @@ public final class HistoryCommand {
     void exportHistory(
             @Parameters(paramLabel = "O", description = "An output directory of 'wex load'.") Path outputDirectory)
             throws IOException {
-        List<HistoryFile> histories = HistoryFile.findAll(outputDirectory);
+        List<HistoryFile> histories = HistoryFile.findAtLeastOne(outputDirectory);
         List<CsvExport> exports = List.of(new OrdersExport(outputDirectory), new ReportsExport(outputDirectory));
         PrintWriter progress = spec.commandLine().getErr();
         progress.printf("Reading %d histories...%n", histories.size());
