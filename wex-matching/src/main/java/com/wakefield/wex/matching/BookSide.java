@@ -27,6 +27,10 @@ final class BookSide {
         setBestLevel(NULL);
     }
 
+    PriceTrie getTrie() {
+        return trie;
+    }
+
     /** Returns the limit price with which an incoming order trades with every level of this side. */
     int getWorstPrice() {
         return priceSign < 0 ? 0 : Prices.MAX_PRICE;

@@ -73,6 +73,10 @@ final class MarketState implements AutoCloseable {
         return getSession(id);
     }
 
+    BookSide getBookSide(long order) {
+        return books.get(Order.getListingIndex(order)).getSide(Order.getSide(order));
+    }
+
     long assignExchangeOrderId() {
         return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
     }

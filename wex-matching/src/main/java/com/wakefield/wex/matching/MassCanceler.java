@@ -2,7 +2,6 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.RequestDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Runs mass cancels in steps of bounded size. */
@@ -21,12 +20,12 @@ final class MassCanceler {
     }
 
     /** Runs the first step of a mass cancel in {@code book}, or in all books if it is null. */
-    void startMassCancel(Session session, @Nullable OrderBook book, RequestDecoder request, int queuedUs) {
+    void startMassCancel(Session session, @Nullable OrderBook book, Request request) {
         spare.session = session.id;
-        spare.requestId = request.requestId();
-        spare.queuedUs = queuedUs;
-        spare.orderId = request.orderId();
-        spare.symbol = request.symbol();
+        spare.requestId = request.requestId;
+        spare.queuedUs = request.queuedUs;
+        spare.orderId = request.orderId;
+        spare.symbol = request.symbol;
         spare.canceledCount = 0;
         spare.nextListingIndex = book == null ? 0 : book.getListingIndex();
         spare.endListingIndex = book == null ? state.books.size() : book.getListingIndex() + 1;

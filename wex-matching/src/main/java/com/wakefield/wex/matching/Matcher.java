@@ -3,12 +3,9 @@ package com.wakefield.wex.matching;
 import static com.wakefield.wex.matching.RecordPool.NULL;
 
 import com.wakefield.wex.protocol.codec.Liquidity;
-import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.protocol.codec.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
 /** Applies enters, replaces and cancels to a book. */
@@ -28,9 +25,9 @@ final class Matcher {
         this.bookListener = bookListener;
     }
 
-    void enterOrder(Session session, OrderBook book, RequestDecoder request) {
-        boolean isLimit = request.orderTypeRaw() == OrderType.LIMIT.value();
-        boolean mayRest = isLimit && request.timeInForceRaw() == TimeInForce.DAY.value();
+    void enterOrder(Session session, OrderBook book, Request request) {
+        boolean isLimit = request.orderType == Request.LIMIT;
+        boolean mayRest = isLimit && request.timeInForce == Request.DAY;
         Reason reason = RequestValidator.validateEnter(request);
         if (reason == Reason.NONE && session.openOrderCount >= state.maxOpenOrdersPerSession && mayRest) {
             reason = Reason.OPEN_ORDER_LIMIT;
@@ -40,28 +37,27 @@ final class Matcher {
             return;
         }
 
-        int price = request.price();
+        int price = request.price;
         int handle = orders.allocate();
         long order = orders.getAddress(handle);
-        Order.initialize(order, session.id, request.orderId(), book.getListingIndex(), request.sideRaw());
-        Order.setOrderId(order, request.orderId());
+        Order.initialize(order, session.id, request.orderId, book.getListingIndex(), request.side);
+        Order.setOrderId(order, request.orderId);
         Order.setExchangeOrderId(order, state.assignExchangeOrderId());
-        Order.setOpenQuantity(order, request.quantity());
+        Order.setOpenQuantity(order, request.quantity);
         Order.setFilledQuantity(order, 0);
         book.recordEvent(reports.getTimestampNs());
         reports.reportAccepted(session, book, order, price);
 
-        BookSide oppositeSide = book.getOppositeSide(request.sideRaw());
+        BookSide oppositeSide = book.getOppositeSide(request.side);
         int limitPrice = isLimit ? price : oppositeSide.getWorstPrice();
-        if (request.timeInForceRaw() != TimeInForce.FOK.value()
-                || oppositeSide.canFill(limitPrice, request.quantity())) {
+        if (request.timeInForce != Request.FOK || oppositeSide.canFill(limitPrice, request.quantity)) {
             matchOrder(session, book, order, oppositeSide, limitPrice);
         }
 
         int remainder = Order.getOpenQuantity(order);
         if (mayRest && remainder > 0) {
             state.registerOrder(session, handle, order);
-            book.getSide(request.sideRaw()).add(handle, order, price);
+            book.getSide(request.side).add(handle, order, price);
             publishAddition(book, order, price);
             return;
         }
@@ -73,10 +69,10 @@ final class Matcher {
         orders.free(handle);
     }
 
-    void cancelOrder(Session session, OrderBook book, RequestDecoder request) {
+    void cancelOrder(Session session, OrderBook book, Request request) {
         int handle = findTargetOrRefuse(session, book, request, RequestValidator.validateCancel(request));
         if (handle != NULL) {
-            cancelDownTo(session, book, handle, request.quantity(), Reason.NONE);
+            cancelDownTo(session, book, handle, request.quantity, Reason.NONE);
         }
     }
 
@@ -93,29 +89,29 @@ final class Matcher {
         releaseIfClosed(session, handle, order);
     }
 
-    void replaceOrder(Session session, OrderBook book, RequestDecoder request) {
+    void replaceOrder(Session session, OrderBook book, Request request) {
         int handle = findTargetOrRefuse(session, book, request, RequestValidator.validateReplace(request));
         if (handle == NULL) {
             return;
         }
         long order = orders.getAddress(handle);
         BookSide side = book.getSide(Order.getSide(order));
-        int price = request.price();
-        int openQuantity = getUnfilledQuantity(order, request.quantity());
+        int price = request.price;
+        int openQuantity = getUnfilledQuantity(order, request.quantity);
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
-        Order.setOrderId(order, request.orderId());
+        Order.setOrderId(order, request.orderId);
         book.recordEvent(reports.getTimestampNs());
         if (openQuantity == 0 || (price == side.getPrice(order) && canceledQuantity >= 0)) {
             side.reduce(order, canceledQuantity);
-            reports.reportReplaced(session, book, order, request.quantity(), price, previousOrderId);
+            reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
             publishReduction(book, order, canceledQuantity);
         } else {
             long previousExchangeOrderId = Order.getExchangeOrderId(order);
             side.reduce(order, Order.getOpenQuantity(order));
             Order.setOpenQuantity(order, openQuantity);
             Order.setExchangeOrderId(order, state.assignExchangeOrderId());
-            reports.reportReplaced(session, book, order, request.quantity(), price, previousOrderId);
+            reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
             reenterOrder(session, book, handle, price, previousExchangeOrderId);
         }
         releaseIfClosed(session, handle, order);
@@ -149,12 +145,12 @@ final class Matcher {
     }
 
     /** Returns the handle of the order that {@code request} names, or answers the request and returns {@code NULL}. */
-    private int findTargetOrRefuse(Session session, OrderBook book, RequestDecoder request, Reason rejectReason) {
+    private int findTargetOrRefuse(Session session, OrderBook book, Request request, Reason rejectReason) {
         if (rejectReason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, rejectReason);
             return NULL;
         }
-        int handle = state.orderIndex.find(session.id, request.firstOrderId());
+        int handle = state.orderIndex.find(session.id, request.firstOrderId);
         if (handle == NULL || Order.getListingIndex(orders.getAddress(handle)) != book.getListingIndex()) {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return NULL;

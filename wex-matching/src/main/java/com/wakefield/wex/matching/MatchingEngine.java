@@ -1,21 +1,16 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
-import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -38,15 +33,19 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private final ListSymbolInputDecoder listSymbolInput = new ListSymbolInputDecoder();
     private final LoginInputDecoder loginInput = new LoginInputDecoder();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
+    private final Frame entryInput = new Frame();
+    private final InputHandler entryInputHandler = (timestampNs, input) -> queueOrApplyInput(input);
     private final ReportWriter reports;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
+    private final RequestQueue requests;
     private boolean isClosed;
 
     public MatchingEngine(ReportListener listener) {
         reports = new ReportWriter(listener);
         matcher = new Matcher(state, reports);
         massCanceler = new MassCanceler(state, matcher, reports);
+        requests = new RequestQueue(state, matcher, massCanceler, reports);
     }
 
     /**
@@ -59,11 +58,19 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     public void onInput(long timestampNs, Frame input) {
         checkOpen();
         reports.setTimestampNs(timestampNs);
-        if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
-            onOrder(input.decode(orderInput));
-        } else {
-            onControlInput(input);
-        }
+        queueOrApplyInput(input);
+        requests.flush();
+    }
+
+    /**
+     * Applies each input of a journal entry. The reports are those of {@link #onInput}, but large books are faster this
+     * way.
+     */
+    public void onEntry(LogRecord entry) {
+        checkOpen();
+        reports.setTimestampNs(entry.getTimestampNs());
+        entry.forEachInput(entryInput, entryInputHandler);
+        requests.flush();
     }
 
     /** Returns whether the primary has to journal a {@code ContinueInput}. */
@@ -159,43 +166,17 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         state.close();
     }
 
-    private void onOrder(OrderInputDecoder input) {
-        Session session = state.findSession(input.session());
-        if (session == null || session.loginNumber != input.loginNumber()) {
-            return;
-        }
-        RequestDecoder request = input.request();
-        Action action = request.action();
-        reports.beginAnswer(request.requestId(), input.queuedUs());
-        long orderId = request.orderId();
-        if (action != Action.CANCEL || orderId != 0) {
-            if (orderId <= session.highestOrderId || Booleans.decode(input.knownDuplicate())) {
-                reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
-                return;
-            }
-            if (action != Action.CANCEL) {
-                session.highestOrderId = orderId;
-            }
-        }
-        OrderBook book = state.findBook(request.symbol());
-        if (request.symbol() == Symbols.ALL && action == Action.MASS_CANCEL) {
-            massCanceler.startMassCancel(session, null, request, input.queuedUs());
-        } else if (book == null) {
-            reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
-        } else {
-            switch (action) {
-                case ENTER -> matcher.enterOrder(session, book, request);
-                case CANCEL -> matcher.cancelOrder(session, book, request);
-                case REPLACE -> matcher.replaceOrder(session, book, request);
-                case MASS_CANCEL -> massCanceler.startMassCancel(session, book, request, input.queuedUs());
-                default -> throw new ProtocolException("undefined action " + request.actionRaw());
-            }
+    private void queueOrApplyInput(Frame input) {
+        if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
+            requests.add(input.decode(orderInput));
+        } else if (input.getType() != LinkProgressInputDecoder.TEMPLATE_ID) {
+            requests.flush();
+            onControlInput(input);
         }
     }
 
     private void onControlInput(Frame input) {
         switch (input.getType()) {
-            case LinkProgressInputDecoder.TEMPLATE_ID -> {}
             case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueOldestMassCancel();
             case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(loginInput));
             case ListSymbolInputDecoder.TEMPLATE_ID -> onListSymbol(input.decode(listSymbolInput));

@@ -51,13 +51,13 @@ final class OrderIndex {
 
     /** Returns the order's handle, or {@code NULL}. */
     int find(int session, long firstOrderId) {
-        int handle = UnsafeApi.getInt(getBucket(session, firstOrderId));
+        int handle = getFirstInBucket(getBucket(session, firstOrderId));
         while (handle != NULL) {
             long order = orders.getAddress(handle);
             if (Order.getFirstOrderId(order) == firstOrderId && Order.getSession(order) == session) {
                 break;
             }
-            handle = UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
+            handle = getNextInBucket(order);
         }
         return handle;
     }
@@ -72,21 +72,32 @@ final class OrderIndex {
         while (UnsafeApi.getInt(link) != handle) {
             link = orders.getAddress(UnsafeApi.getInt(link)) + Order.BUCKET_LINK_OFFSET;
         }
-        UnsafeApi.putInt(link, UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET));
+        UnsafeApi.putInt(link, getNextInBucket(order));
         orderCount--;
     }
 
     private void link(int handle, long order) {
         long bucket = getBucket(Order.getSession(order), Order.getFirstOrderId(order));
-        UnsafeApi.putInt(order + Order.BUCKET_LINK_OFFSET, UnsafeApi.getInt(bucket));
+        UnsafeApi.putInt(order + Order.BUCKET_LINK_OFFSET, getFirstInBucket(bucket));
         UnsafeApi.putInt(bucket, handle);
     }
 
-    private long getBucket(int session, long firstOrderId) {
+    static int getFirstInBucket(long bucket) {
+        return UnsafeApi.getInt(bucket);
+    }
+
+    static int getNextInBucket(long order) {
+        return UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
+    }
+
+    /** Returns the address of a key's bucket. */
+    long getBucket(int session, long firstOrderId) {
         long seeded = (firstOrderId >>> LINE_BITS) * orderIdSeed + session * sessionSeed;
         int lineHash = (int) (((seeded ^ (seeded >>> Integer.SIZE)) * MIX_MULTIPLIER) >>> Integer.SIZE);
         int index = (lineHash ^ ((int) firstOrderId & ((1 << LINE_BITS) - 1))) & bucketMask;
-        return buckets.getAddress(index < bucketCount ? index : index & (bucketMask >>> 1));
+        // Drops the highest bit if that bucket does not exist yet, without an unpredictable branch.
+        int droppedBitCount = (bucketCount - 1 - index) >>> (Integer.SIZE - 1);
+        return buckets.getAddress(index & (bucketMask >>> droppedBitCount));
     }
 
     private void growTo(int minBucketCount) {
@@ -100,12 +111,12 @@ final class OrderIndex {
         bucketMask |= newIndex;
         buckets.extendTo(newIndex);
         long oldBucket = buckets.getAddress(newIndex & (bucketMask >>> 1));
-        int handle = UnsafeApi.getInt(oldBucket);
+        int handle = getFirstInBucket(oldBucket);
         UnsafeApi.putInt(oldBucket, NULL);
         UnsafeApi.putInt(buckets.getAddress(newIndex), NULL);
         while (handle != NULL) {
             long order = orders.getAddress(handle);
-            int next = UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
+            int next = getNextInBucket(order);
             link(handle, order);
             handle = next;
         }

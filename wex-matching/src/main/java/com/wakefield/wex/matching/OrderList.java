@@ -27,12 +27,20 @@ final class OrderList {
         return UnsafeApi.getInt(header + NEXT_OFFSET);
     }
 
+    static int getLast(long header) {
+        return UnsafeApi.getInt(header + PREVIOUS_OFFSET);
+    }
+
+    static int getPrevious(long order, int linksOffset) {
+        return UnsafeApi.getInt(order + linksOffset + PREVIOUS_OFFSET);
+    }
+
     static int getNext(long order, int linksOffset) {
         return UnsafeApi.getInt(order + linksOffset + NEXT_OFFSET);
     }
 
     static void append(RecordPool orders, long header, int linksOffset, int handle, long order) {
-        int last = UnsafeApi.getInt(header + PREVIOUS_OFFSET);
+        int last = getLast(header);
         UnsafeApi.putInt(order + linksOffset + NEXT_OFFSET, NULL);
         UnsafeApi.putInt(order + linksOffset + PREVIOUS_OFFSET, last);
         UnsafeApi.putInt(header + PREVIOUS_OFFSET, handle);
@@ -41,12 +49,14 @@ final class OrderList {
 
     static void remove(RecordPool orders, long header, int linksOffset, long order) {
         int next = getNext(order, linksOffset);
-        int previous = UnsafeApi.getInt(order + linksOffset + PREVIOUS_OFFSET);
+        int previous = getPrevious(order, linksOffset);
         UnsafeApi.putInt(getLinks(orders, header, linksOffset, previous) + NEXT_OFFSET, next);
         UnsafeApi.putInt(getLinks(orders, header, linksOffset, next) + PREVIOUS_OFFSET, previous);
     }
 
     private static long getLinks(RecordPool orders, long header, int linksOffset, int handle) {
-        return handle == NULL ? header : orders.getAddress(handle) + linksOffset;
+        // Selects without a branch: whether an order is at an end of its list is unpredictable.
+        long nullMask = (handle - 1L) >> (Long.SIZE - 1);
+        return (header & nullMask) | ((orders.getAddress(handle) + linksOffset) & ~nullMask);
     }
 }

@@ -157,7 +157,11 @@ final class PriceTrie {
         }
     }
 
-    private int toKey(int price) {
+    int getRoot() {
+        return root;
+    }
+
+    int toKey(int price) {
         int centTick = Prices.UNITS_PER_DOLLAR + (price - Prices.UNITS_PER_DOLLAR) / Prices.UNITS_PER_CENT;
         return Math.min(price, centTick) ^ keyInversion;
     }
@@ -166,15 +170,15 @@ final class PriceTrie {
         return nodes.getAddress(getHandle(reference));
     }
 
-    private static int getHandle(int reference) {
+    static int getHandle(int reference) {
         return reference >>> HEIGHT_BITS;
     }
 
-    private static int getHeight(int reference) {
+    static int getHeight(int reference) {
         return reference & MAX_HEIGHT;
     }
 
-    private static int getDigit(int key, int height) {
+    static int getDigit(int key, int height) {
         return (key >>> ((height - 1) * DIGIT_BITS)) & DIGIT_MASK;
     }
 
@@ -182,7 +186,11 @@ final class PriceTrie {
         return UnsafeApi.getInt(node + DIGITS_OFFSET);
     }
 
-    private static long getSlot(long node, int digit) {
+    static int findChild(long node, int digit) {
+        return (getDigits(node) & (1 << digit)) == 0 ? NULL : UnsafeApi.getInt(getSlot(node, digit));
+    }
+
+    static long getSlot(long node, int digit) {
         return node + CHILDREN_OFFSET + (long) digit * Integer.BYTES;
     }
 

@@ -7,35 +7,48 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
+import java.nio.ByteOrder;
+import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Encodes reports into one reused frame, numbers them and passes them to the listener. */
+/**
+ * Encodes reports into one reused frame, numbers them and passes them to the listener.
+ *
+ * <p>Fields are stored directly, at the offsets that SBE generates, because the generated encoder reloads and
+ * bounds-checks its buffer for each one. A field that few reports use is cleared after the report that sets it.
+ */
 final class ReportWriter {
-    private final ReportEncoder encoder = new ReportEncoder();
+    private static final long BLOCK_OFFSET = (long) UnsafeApi.arrayBaseOffset(byte[].class) + Frame.HEADER_LENGTH;
+    private static final boolean IS_LITTLE_ENDIAN = ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
+
+    private final byte[] frame = Frame.allocate(new ReportEncoder()).byteArray();
     private final ReportDecoder decoder =
-            new Frame().wrap(Frame.allocate(encoder), 0).decode(new ReportDecoder());
+            new Frame().wrap(new UnsafeBuffer(frame), 0).decode(new ReportDecoder());
     private final ReportListener listener;
+    private long timestampNs;
 
     ReportWriter(ReportListener listener) {
         this.listener = listener;
     }
 
     void setPartition(int partition) {
-        encoder.partition(partition);
+        putShort(ReportEncoder.partitionEncodingOffset(), partition);
     }
 
     long getTimestampNs() {
-        return decoder.timestampNs();
+        return timestampNs;
     }
 
     void setTimestampNs(long timestampNs) {
-        encoder.timestampNs(timestampNs);
+        this.timestampNs = timestampNs;
+        putLong(ReportEncoder.timestampNsEncodingOffset(), timestampNs);
     }
 
     /** Makes the next report the answer to a request. */
     void beginAnswer(long requestId, int queuedUs) {
-        encoder.requestId(requestId).queuedUs(queuedUs);
+        putLong(ReportEncoder.requestIdEncodingOffset(), requestId);
+        putShort(ReportEncoder.queuedUsEncodingOffset(), queuedUs);
     }
 
     void reportAccepted(Session session, OrderBook book, long order, int price) {
@@ -45,24 +58,22 @@ final class ReportWriter {
 
     void reportReplaced(Session session, OrderBook book, long order, int quantity, int price, long previousOrderId) {
         encodeEvent(book, order, quantity, price);
-        encoder.previousOrderId(previousOrderId);
+        putLong(ReportEncoder.previousOrderIdEncodingOffset(), previousOrderId);
         send(ReportType.REPLACED, session);
-        encoder.previousOrderId(0);
+        putLong(ReportEncoder.previousOrderIdEncodingOffset(), 0);
     }
 
     void reportCanceled(Session session, OrderBook book, long order, int quantity, int price, Reason reason) {
         encodeEvent(book, order, quantity, price);
-        encoder.reason(reason);
-        send(ReportType.CANCELED, session);
-        encoder.reason(Reason.NONE);
+        sendWithReason(ReportType.CANCELED, session, reason);
     }
 
     void reportFilled(
             Session session, OrderBook book, long order, int quantity, int price, long matchId, Liquidity liquidity) {
         encodeEvent(book, order, quantity, price);
-        encoder.matchId(matchId).liquidity(liquidity);
+        encodeMatch(matchId, liquidity);
         send(ReportType.FILLED, session);
-        encoder.matchId(0).liquidity(Liquidity.NONE);
+        encodeMatch(0, Liquidity.NONE);
     }
 
     void reportMassCanceled(Session session, MassCancel massCancel) {
@@ -73,14 +84,11 @@ final class ReportWriter {
     }
 
     /** Reports a request that had no effect on any book. */
-    void reportRefused(Session session, RequestDecoder request, ReportType type, Reason reason) {
-        short side = RequestValidator.isValidSide(request.sideRaw()) ? request.sideRaw() : Side.NONE.value();
-        encodeOrder(
-                request.symbol(), request.orderId(), request.firstOrderId(), side, request.quantity(), request.price());
+    void reportRefused(Session session, Request request, ReportType type, Reason reason) {
+        short side = RequestValidator.isValidSide(request.side) ? request.side : Side.NONE.value();
+        encodeOrder(request.symbol, request.orderId, request.firstOrderId, side, request.quantity, request.price);
         encodeOutcome(0, 0, 0);
-        encoder.reason(reason);
-        send(type, session);
-        encoder.reason(Reason.NONE);
+        sendWithReason(type, session, reason);
     }
 
     private void encodeEvent(OrderBook book, long order, int quantity, int price) {
@@ -95,21 +103,53 @@ final class ReportWriter {
     }
 
     private void encodeOrder(long symbol, long orderId, long firstOrderId, short side, int quantity, int price) {
-        encoder.symbol(symbol)
-                .orderId(orderId)
-                .firstOrderId(firstOrderId)
-                .side(Side.get(side))
-                .quantity(quantity)
-                .price(price);
+        putLong(ReportEncoder.symbolEncodingOffset(), symbol);
+        putLong(ReportEncoder.orderIdEncodingOffset(), orderId);
+        putLong(ReportEncoder.firstOrderIdEncodingOffset(), firstOrderId);
+        putByte(ReportEncoder.sideEncodingOffset(), side);
+        putInt(ReportEncoder.quantityEncodingOffset(), quantity);
+        putInt(ReportEncoder.priceEncodingOffset(), price);
     }
 
     private void encodeOutcome(long symbolSequence, long exchangeOrderId, int leavesQuantity) {
-        encoder.symbolSequence(symbolSequence).exchangeOrderId(exchangeOrderId).leavesQuantity(leavesQuantity);
+        putLong(ReportEncoder.symbolSequenceEncodingOffset(), symbolSequence);
+        putLong(ReportEncoder.exchangeOrderIdEncodingOffset(), exchangeOrderId);
+        putInt(ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
+    }
+
+    private void encodeMatch(long matchId, Liquidity liquidity) {
+        putLong(ReportEncoder.matchIdEncodingOffset(), matchId);
+        putByte(ReportEncoder.liquidityEncodingOffset(), liquidity.value());
+    }
+
+    private void sendWithReason(ReportType type, Session session, Reason reason) {
+        putByte(ReportEncoder.reasonEncodingOffset(), reason.value());
+        send(type, session);
+        putByte(ReportEncoder.reasonEncodingOffset(), Reason.NONE.value());
     }
 
     private void send(ReportType type, Session session) {
-        encoder.reportType(type).session(session.id).reportSequence(++session.lastReportSequence);
+        putByte(ReportEncoder.reportTypeEncodingOffset(), type.value());
+        putInt(ReportEncoder.sessionEncodingOffset(), session.id);
+        putLong(ReportEncoder.reportSequenceEncodingOffset(), ++session.lastReportSequence);
         listener.onReport(decoder);
         beginAnswer(0, 0);
+    }
+
+    private void putByte(int offset, int value) {
+        UnsafeApi.putByte(frame, BLOCK_OFFSET + offset, (byte) value);
+    }
+
+    private void putShort(int offset, int value) {
+        UnsafeApi.putShort(
+                frame, BLOCK_OFFSET + offset, IS_LITTLE_ENDIAN ? (short) value : Short.reverseBytes((short) value));
+    }
+
+    private void putInt(int offset, int value) {
+        UnsafeApi.putInt(frame, BLOCK_OFFSET + offset, IS_LITTLE_ENDIAN ? value : Integer.reverseBytes(value));
+    }
+
+    private void putLong(int offset, long value) {
+        UnsafeApi.putLong(frame, BLOCK_OFFSET + offset, IS_LITTLE_ENDIAN ? value : Long.reverseBytes(value));
     }
 }

@@ -153,8 +153,7 @@ final class SnapshotCodec {
                 throw new IOException(
                         "snapshot queues unknown or repeated order " + firstOrderId + " of session " + session);
             }
-            OrderBook book = state.books.get(Order.getListingIndex(order));
-            book.getSide(Order.getSide(order)).add(handle, order, readPrice(input));
+            state.getBookSide(order).add(handle, order, readPrice(input));
             queuedCount++;
         }
         if (queuedCount != state.orderIndex.getOrderCount()) {

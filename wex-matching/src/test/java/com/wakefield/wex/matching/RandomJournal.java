@@ -17,9 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Writes a seeded journal. The seed also chooses the book's shape and how often a field is invalid. */
 final class RandomJournal {
+    private static final int LOW_OPEN_ORDER_LIMIT = 20;
     private static final int[] SESSIONS = {1, 2, 700, MarketRules.MAX_SESSION};
     private static final int[] BOUNDARY_VALUES = {
         Integer.MIN_VALUE,
@@ -61,9 +63,24 @@ final class RandomJournal {
         massCancelInterval = chooseValue(50, 1_500);
         crossingInterval = chooseValue(2, 30);
         orderIdStride = 1L << chooseValue(0, 4, 32, 48);
-        inputs.startDay(MarketRules.VERSION, chooseValue(20, 1_000_000, 1_000_000));
+        inputs.startDay(MarketRules.VERSION, chooseValue(LOW_OPEN_ORDER_LIMIT, 1_000_000, 1_000_000));
         inputs.listSymbol(chooseSymbol());
         logIn();
+    }
+
+    /** Rests {@code orderCount} orders, of other sessions in another symbol, that no later input touches. */
+    void writeBackgroundOrders(int orderCount) {
+        long symbol = Symbols.encode("IDLE");
+        inputs.listSymbol(symbol);
+        IntStream.rangeClosed(1, orderCount).forEach(id -> {
+            int session = 1_000 + id / LOW_OPEN_ORDER_LIMIT;
+            inputs.logIn(session, 1);
+            inputs.sendRequest(
+                    session,
+                    Action.ENTER,
+                    symbol,
+                    request -> request.orderId(id).side(Side.BUY).price(1).quantity(1));
+        });
     }
 
     void writeInput() {

@@ -6,18 +6,18 @@ import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
-import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
 
 class ReferenceEquivalenceTest {
     private static final int INPUT_COUNT = 10_000;
@@ -38,15 +38,57 @@ class ReferenceEquivalenceTest {
         }
     }
 
+    @Property(tries = 30, seed = "20270109", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesForWholeEntriesOnBooksLargeEnoughToPrefetch(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<ReportCopy> expectedReports = new ArrayList<>();
+        List<ReportCopy> actualReports = new ArrayList<>();
+        ReferenceExchange reference = new ReferenceExchange(ReportCopy.createRecorder(expectedReports));
+        EntryBuilder builder = new EntryBuilder();
+        RandomJournal journal = new RandomJournal(random, builder);
+        journal.writeBackgroundOrders(Prefetcher.MIN_RESTING_ORDER_COUNT);
+        try (MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(actualReports))) {
+            for (int index = 0; index < INPUT_COUNT; index++) {
+                journal.writeInput();
+                if (random.nextInt(100) == 0) {
+                    LogRecord entry = builder.finishEntry(index);
+                    entry.forEachInput(new Frame(), reference);
+                    engine.onEntry(entry);
+                    assertThat(actualReports).isEqualTo(expectedReports);
+                    List.of(actualReports, expectedReports).forEach(List::clear);
+                }
+            }
+            assertThat(engine.getRestingOrderCount()).isGreaterThanOrEqualTo(Prefetcher.MIN_RESTING_ORDER_COUNT);
+        }
+    }
+
+    private static final class EntryBuilder implements InputHandler {
+        private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+        private int length = LogRecord.HEADER_LENGTH;
+
+        @Override
+        public void onInput(long timestampNs, Frame input) {
+            buffer.putBytes(length, input.getBuffer(), input.getOffset(), input.getLength());
+            length += input.getLength();
+        }
+
+        LogRecord finishEntry(long timestampNs) {
+            buffer.putInt(LogRecord.LENGTH_OFFSET, length, ByteOrder.LITTLE_ENDIAN);
+            buffer.putLong(LogRecord.TIMESTAMP_OFFSET, timestampNs, ByteOrder.LITTLE_ENDIAN);
+            length = LogRecord.HEADER_LENGTH;
+            return new LogRecord().wrap(buffer, 0);
+        }
+    }
+
     /** Applies each input to the reference, to an engine, and to an engine that is restored from its own snapshots. */
     private static final class Comparison implements InputHandler, AutoCloseable {
         private final List<ReportCopy> expectedReports = new ArrayList<>();
         private final List<ReportCopy> engineReports = new ArrayList<>();
         private final List<ReportCopy> restoredReports = new ArrayList<>();
-        private final ReferenceExchange reference = new ReferenceExchange(createRecorder(expectedReports));
-        private final MatchingEngine engine = new MatchingEngine(createRecorder(engineReports));
+        private final ReferenceExchange reference = new ReferenceExchange(ReportCopy.createRecorder(expectedReports));
+        private final MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(engineReports));
         private final BookMirror mirror = new BookMirror();
-        private MatchingEngine restored = new MatchingEngine(createRecorder(restoredReports));
+        private MatchingEngine restored = new MatchingEngine(ReportCopy.createRecorder(restoredReports));
 
         Comparison() {
             engine.setBookListener(mirror);
@@ -65,7 +107,7 @@ class ReferenceEquivalenceTest {
             byte[] snapshot = Snapshots.write(restored);
             assertThat(snapshot).isEqualTo(Snapshots.write(engine));
             restored.close();
-            restored = new MatchingEngine(createRecorder(restoredReports));
+            restored = new MatchingEngine(ReportCopy.createRecorder(restoredReports));
             Snapshots.read(restored, snapshot);
             assertThat(restored.getTradingDay()).isEqualTo(InputWriter.TRADING_DAY);
             assertThat(restored.getLoginToken(1)).isEqualTo(engine.getLoginToken(1));
@@ -99,24 +141,6 @@ class ReferenceEquivalenceTest {
         public void close() {
             engine.close();
             restored.close();
-        }
-
-        private static ReportListener createRecorder(List<ReportCopy> reports) {
-            return report -> {
-                byte[] frame = new byte[Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH];
-                report.buffer().getBytes(report.offset() - Frame.HEADER_LENGTH, frame);
-                reports.add(new ReportCopy(ByteBuffer.wrap(frame)));
-            };
-        }
-    }
-
-    private record ReportCopy(ByteBuffer frame) {
-        @Override
-        public String toString() {
-            return new Frame()
-                    .wrap(new UnsafeBuffer(frame), 0)
-                    .decode(new ReportDecoder())
-                    .toString();
         }
     }
 }

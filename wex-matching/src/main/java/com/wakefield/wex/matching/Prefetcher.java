@@ -1,0 +1,221 @@
+package com.wakefield.wex.matching;
+
+import static com.wakefield.wex.matching.RecordPool.NULL;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Loads the cache lines that a batch of requests will need. It changes no state, so a wrong guess only costs time.
+ *
+ * <p>One request follows a chain of dependent pointers, and waits for memory at each. Here all requests advance by one
+ * pointer per round, so that their cache misses overlap. Java has no prefetch instruction, and a load that misses
+ * blocks the reorder buffer, so a round first collects its addresses and then loads them in a loop that does nothing
+ * else.
+ */
+final class Prefetcher {
+    /** Smaller books stay in the second-level cache, where prefetching only adds work. */
+    static final int MIN_RESTING_ORDER_COUNT = 16_384;
+
+    private static final int MIN_REQUEST_COUNT = 2;
+    private static final int MAX_ADDRESSES_PER_REQUEST = 6;
+    private static final int MAX_SEARCHES_PER_REQUEST = 2;
+
+    private final MarketState state;
+    private final RecordPool orders;
+    private final RecordPool levels;
+    private final long[] addresses = new long[RequestQueue.CAPACITY * MAX_ADDRESSES_PER_REQUEST];
+    private int addressCount;
+
+    /** The list that each enter appends to. */
+    private final long[] sessionLists = new long[RequestQueue.CAPACITY];
+
+    private int sessionListCount;
+
+    /** The index in the batch of each cancel and replace, and the bucket and handle of its target. */
+    private final int[] targetRequestIndexes = new int[RequestQueue.CAPACITY];
+
+    private final long[] targetBuckets = new long[RequestQueue.CAPACITY];
+    private final int[] targetHandles = new int[RequestQueue.CAPACITY];
+    private int targetCount;
+
+    /** The key of each unfinished trie search, and the reference that it has reached. */
+    private final int[] searchKeys = new int[RequestQueue.CAPACITY * MAX_SEARCHES_PER_REQUEST];
+
+    private final int[] searchReferences = new int[searchKeys.length];
+    private int searchCount;
+
+    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+    private int loadedSum;
+
+    Prefetcher(MarketState state) {
+        this.state = state;
+        orders = state.orders;
+        levels = state.storage.levels();
+    }
+
+    void prefetchRequests(Request[] requests, int requestCount) {
+        if (requestCount < MIN_REQUEST_COUNT || state.orderIndex.getOrderCount() < MIN_RESTING_ORDER_COUNT) {
+            return;
+        }
+        sessionListCount = 0;
+        targetCount = 0;
+        for (int index = 0; index < requestCount; index++) {
+            queueBucketAndSessionList(requests[index], index);
+        }
+        loadQueuedAddresses();
+        queueBucketHeadsAndListTails();
+        loadQueuedAddresses();
+        queueSecondOrdersOfBuckets(requests);
+        loadQueuedAddresses();
+        queueLevelsAndNeighbors(requests);
+        loadQueuedAddresses();
+        startTargetSearches(requests);
+        while (searchCount > 0) {
+            queueSearchedRecords();
+            loadQueuedAddresses();
+            advanceSearches();
+        }
+        loadQueuedAddresses();
+    }
+
+    private void queueBucketAndSessionList(Request request, int requestIndex) {
+        Session session = state.findSession(request.session);
+        OrderBook book = state.findBook(request.symbol);
+        if (session == null || book == null || !session.hasOrderList(book.getListingIndex())) {
+            return;
+        }
+        long sessionList = session.getOrderList(book.getListingIndex());
+        queueAddress(sessionList);
+        if (request.action == Request.ENTER) {
+            queueAddress(state.orderIndex.getBucket(session.id, request.orderId));
+            sessionLists[sessionListCount++] = sessionList;
+            startSearch(book.getSide(request.side), request.price);
+        } else {
+            long bucket = state.orderIndex.getBucket(session.id, request.firstOrderId);
+            queueAddress(bucket);
+            targetBuckets[targetCount] = bucket;
+            targetRequestIndexes[targetCount++] = requestIndex;
+        }
+    }
+
+    private void queueBucketHeadsAndListTails() {
+        for (int index = 0; index < targetCount; index++) {
+            targetHandles[index] = OrderIndex.getFirstInBucket(targetBuckets[index]);
+            queueOrder(targetHandles[index]);
+        }
+        for (int index = 0; index < sessionListCount; index++) {
+            queueOrder(OrderList.getLast(sessionLists[index]));
+        }
+    }
+
+    private void queueSecondOrdersOfBuckets(Request[] requests) {
+        for (int index = 0; index < targetCount; index++) {
+            long order = orders.getAddress(targetHandles[index]);
+            if (targetHandles[index] != NULL
+                    && Order.getFirstOrderId(order) != requests[targetRequestIndexes[index]].firstOrderId) {
+                queueOrder(OrderIndex.getNextInBucket(order));
+            }
+        }
+    }
+
+    private void queueLevelsAndNeighbors(Request[] requests) {
+        for (int index = 0; index < targetCount; index++) {
+            Request request = requests[targetRequestIndexes[index]];
+            targetHandles[index] = state.orderIndex.find(request.session, request.firstOrderId);
+            if (targetHandles[index] != NULL) {
+                long order = orders.getAddress(targetHandles[index]);
+                queueLevel(Order.getLevelHandle(order));
+                queueNeighbors(order, Order.LEVEL_LINKS_OFFSET);
+                queueNeighbors(order, Order.SESSION_LINKS_OFFSET);
+            }
+        }
+    }
+
+    /** Searches for each level that a target leaves empty, and each level that a replace moves it to. */
+    private void startTargetSearches(Request[] requests) {
+        for (int index = 0; index < targetCount; index++) {
+            if (targetHandles[index] == NULL) {
+                continue;
+            }
+            Request request = requests[targetRequestIndexes[index]];
+            long order = orders.getAddress(targetHandles[index]);
+            long level = levels.getAddress(Order.getLevelHandle(order));
+            if (Level.getOrderCount(level) == 1) {
+                startSearch(state.getBookSide(order), Level.getPrice(level));
+            }
+            if (request.action == Request.REPLACE) {
+                startSearch(state.getBookSide(order), request.price);
+            }
+        }
+    }
+
+    private void startSearch(BookSide side, int price) {
+        searchKeys[searchCount] = side.getTrie().toKey(price);
+        continueSearch(side.getTrie().getRoot());
+    }
+
+    private void continueSearch(int reference) {
+        searchReferences[searchCount] = reference;
+        searchCount += reference == NULL ? 0 : 1;
+    }
+
+    private void queueSearchedRecords() {
+        for (int index = 0; index < searchCount; index++) {
+            int reference = searchReferences[index];
+            int height = PriceTrie.getHeight(reference);
+            if (height == 0) {
+                queueLevel(PriceTrie.getHandle(reference));
+            } else {
+                long node = state.storage.trieNodes().getAddress(PriceTrie.getHandle(reference));
+                queueAddress(node);
+                queueAddress(PriceTrie.getSlot(node, PriceTrie.getDigit(searchKeys[index], height)));
+            }
+        }
+    }
+
+    private void advanceSearches() {
+        int previousCount = searchCount;
+        searchCount = 0;
+        for (int index = 0; index < previousCount; index++) {
+            int handle = PriceTrie.getHandle(searchReferences[index]);
+            int height = PriceTrie.getHeight(searchReferences[index]);
+            if (height == 0) {
+                queueOrder(OrderList.getLast(levels.getAddress(handle)));
+            } else {
+                searchKeys[searchCount] = searchKeys[index];
+                long node = state.storage.trieNodes().getAddress(handle);
+                continueSearch(PriceTrie.findChild(node, PriceTrie.getDigit(searchKeys[index], height)));
+            }
+        }
+    }
+
+    private void queueNeighbors(long order, int linksOffset) {
+        queueOrder(OrderList.getNext(order, linksOffset));
+        queueOrder(OrderList.getPrevious(order, linksOffset));
+    }
+
+    /** Accepts {@code NULL}, whose record is addressable but unused. */
+    private void queueOrder(int handle) {
+        queueAddress(orders.getAddress(handle));
+    }
+
+    /** Queues both ends of the record, which may span two cache lines. */
+    private void queueLevel(int handle) {
+        long level = levels.getAddress(handle);
+        queueAddress(level);
+        queueAddress(level + Level.BYTES - 1);
+    }
+
+    private void queueAddress(long address) {
+        addresses[addressCount++] = address;
+    }
+
+    private void loadQueuedAddresses() {
+        int sum = 0;
+        for (int index = 0; index < addressCount; index++) {
+            sum += UnsafeApi.getByte(addresses[index]);
+        }
+        loadedSum += sum;
+        addressCount = 0;
+    }
+}

@@ -1,0 +1,84 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.Arrays;
+
+/** Collects consecutive requests, so that their memory is prefetched together, and then applies them in order. */
+final class RequestQueue {
+    /** Enough to overlap cache misses, and few enough for the prefetched lines to stay in the first-level cache. */
+    static final int CAPACITY = 32;
+
+    private final Request[] requests = new Request[CAPACITY];
+    private final MarketState state;
+    private final Matcher matcher;
+    private final MassCanceler massCanceler;
+    private final ReportWriter reports;
+    private final Prefetcher prefetcher;
+    private int requestCount;
+
+    RequestQueue(MarketState state, Matcher matcher, MassCanceler massCanceler, ReportWriter reports) {
+        this.state = state;
+        this.matcher = matcher;
+        this.massCanceler = massCanceler;
+        this.reports = reports;
+        prefetcher = new Prefetcher(state);
+        Arrays.setAll(requests, index -> new Request());
+    }
+
+    void add(OrderInputDecoder input) {
+        requests[requestCount++].decode(input);
+        if (requestCount == CAPACITY) {
+            flush();
+        }
+    }
+
+    void flush() {
+        prefetcher.prefetchRequests(requests, requestCount);
+        for (int index = 0; index < requestCount; index++) {
+            applyRequest(requests[index]);
+        }
+        requestCount = 0;
+    }
+
+    private void applyRequest(Request request) {
+        Session session = state.findSession(request.session);
+        if (session == null || session.loginNumber != request.loginNumber) {
+            return;
+        }
+        reports.beginAnswer(request.requestId, request.queuedUs);
+        if (!useOrderId(session, request)) {
+            reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
+            return;
+        }
+        OrderBook book = state.findBook(request.symbol);
+        if (request.action == Request.MASS_CANCEL && (book != null || request.symbol == Symbols.ALL)) {
+            massCanceler.startMassCancel(session, book, request);
+        } else if (book == null) {
+            reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        } else if (request.action == Request.CANCEL) {
+            matcher.cancelOrder(session, book, request);
+        } else if (request.action == Request.ENTER) {
+            matcher.enterOrder(session, book, request);
+        } else if (request.action == Request.REPLACE) {
+            matcher.replaceOrder(session, book, request);
+        } else {
+            throw new ProtocolException("undefined action " + request.action);
+        }
+    }
+
+    /** Returns false if the request is a duplicate. Otherwise raises the session's mark, unless it is a cancel. */
+    private static boolean useOrderId(Session session, Request request) {
+        if (request.action == Request.CANCEL) {
+            return request.orderId == 0 || request.orderId > session.highestOrderId;
+        }
+        if (request.orderId <= session.highestOrderId || request.isKnownDuplicate) {
+            return false;
+        }
+        session.highestOrderId = request.orderId;
+        return true;
+    }
+}
