@@ -32,6 +32,7 @@
     <module>wex-cli</module>
     <module>wex-simulator</module>
     <module>wex-system-tests</module>
+    <module>wex-benchmarks</module>
   </modules>
 
   <properties>

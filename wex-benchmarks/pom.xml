@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.wakefield.wex</groupId>
+    <artifactId>wex-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>wex-benchmarks</artifactId>
+  <packaging>pom</packaging>
+  <description>Comparisons with other systems, run by the scripts in benchmarks/. Not shipped.</description>
+
+  <!-- Two modules, because aeron-all bundles its own copy of Agrona. -->
+  <modules>
+    <module>matcher</module>
+    <module>aeron</module>
+  </modules>
+
+  <dependencies>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>
