@@ -60,11 +60,9 @@ final class HistoryDigester implements HistoryListener {
 
     @Override
     public void onStreamOpened(int receivingSession, StreamOpenedDecoder stream, long timeNs) {
-        getOrOpenStream(
-                receivingSession,
-                stream.session(),
-                stream.partition(),
-                new Login(stream.nextReportSequence(), stream.lastReportSequence(), stream.highestOrderId()));
+        Login login = new Login(stream.nextReportSequence(), stream.lastReportSequence(), stream.highestOrderId());
+        getOrOpenStream(receivingSession, stream.session(), stream.partition(), login)
+                .setLatestLogin(login);
     }
 
     @Override
@@ -83,7 +81,7 @@ final class HistoryDigester implements HistoryListener {
         SentRequest request = null;
         if (report.requestId() != 0
                 && receivingSession == report.session()
-                && (!stream.predatesLogin(report) || requests.hasRequest(report))) {
+                && (!stream.predatesLatestLogin(report) || requests.hasRequest(report))) {
             request = requests.checkAnswer(report);
         }
         if (StreamHasher.needsRequest(report)) {

@@ -20,19 +20,24 @@ final class ReceivedStream {
     /** One hasher for each gapless range, so that a gap is not also reported as a difference from the journal. */
     private final Deque<StreamHasher> ranges = new ArrayDeque<>(1);
 
+    private Login latestLogin;
     private long lastEffectiveOrderId;
 
     ReceivedStream(StreamId id, int receivingSession, Login login, Findings findings) {
         this.id = id;
         this.receivingSession = receivingSession;
         this.login = login;
+        this.latestLogin = login;
         this.findings = findings;
     }
 
-    /** Returns whether {@code answer} may belong to a request that an earlier client of the session sent. */
-    boolean predatesLogin(ReportDecoder answer) {
-        return answer.reportSequence() <= login.lastReportSequence()
-                || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= login.highestOrderId());
+    void setLatestLogin(Login latestLogin) {
+        this.latestLogin = latestLogin;
+    }
+
+    /** Returns whether {@code answer} may be for another client, which held the session before or between logins. */
+    boolean predatesLatestLogin(ReportDecoder answer) {
+        return latestLogin.followsRequestOf(answer);
     }
 
     /** Checks the position of {@code report}. Returns the hasher to add it to, or null if it is a repeat. */
@@ -66,8 +71,9 @@ final class ReceivedStream {
 
     /** Order IDs take effect in increasing order, which rules out a second effect without a set of all IDs. */
     private void checkOrderId(ReportDecoder report) {
-        long usedOrderId =
-                predatesLogin(report) ? lastEffectiveOrderId : Math.max(lastEffectiveOrderId, login.highestOrderId());
+        long usedOrderId = login.followsRequestOf(report)
+                ? lastEffectiveOrderId
+                : Math.max(lastEffectiveOrderId, login.highestOrderId());
         if (report.orderId() <= usedOrderId) {
             findings.addViolation(
                     Promise.SINGLE_EFFECT,
@@ -77,8 +83,13 @@ final class ReceivedStream {
         lastEffectiveOrderId = Math.max(lastEffectiveOrderId, report.orderId());
     }
 
-    /** The state of the stream at the receiver's first login. */
+    /** The state of the stream at one login of the receiver. */
     record Login(long nextReportSequence, long lastReportSequence, long highestOrderId) {
         static final Login START_OF_DAY = new Login(1, 0, 0);
+
+        boolean followsRequestOf(ReportDecoder answer) {
+            return answer.reportSequence() <= lastReportSequence
+                    || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= highestOrderId);
+        }
     }
 }

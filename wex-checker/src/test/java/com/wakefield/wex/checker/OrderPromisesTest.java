@@ -22,6 +22,7 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class OrderPromisesTest {
@@ -56,6 +57,27 @@ class OrderPromisesTest {
         assertThat(withJournals.omissions()).isEmpty();
         assertClean(alone);
         assertThat(alone.omissions()).singleElement().asString().contains("need the journals");
+    }
+
+    @Test
+    void shouldPassTheOrderOfAStandbyThatHeldTheSessionBetweenTwoLogins() {
+        Request standbyOrder = new Request(BUYER, new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]));
+        standbyOrder
+                .getEncoder()
+                .requestId(1_000)
+                .action(Action.ENTER)
+                .orderId(1)
+                .symbol(ACME)
+                .side(Side.BUY)
+                .quantity(100)
+                .price(PRICE);
+        List<Report> reports = run.journalRequest(standbyOrder);
+
+        run.openStream(BUYER);
+        reports.forEach(run::deliverReport);
+        run.processRequest(run.sendOrder(BUYER, 2, 100));
+
+        assertClean(run.checkWithJournals());
     }
 
     @Test

@@ -63,12 +63,17 @@ final class ScriptedRun {
         for (int session : List.of(BUYER, SELLER)) {
             journalInput(
                     new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
-            StreamOpenedEncoder stream = new StreamOpenedEncoder();
-            Frame frame = new Frame().wrap(Frame.allocate(stream), 0);
-            long lastSequence = lastReportSequences.getOrDefault(session, 0L);
-            stream.session(session).lastReportSequence(lastSequence).nextReportSequence(lastSequence + 1);
-            getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
+            openStream(session);
         }
+    }
+
+    /** Records the StreamOpened message that follows a login of {@code session}. */
+    void openStream(int session) {
+        StreamOpenedEncoder stream = new StreamOpenedEncoder();
+        Frame frame = new Frame().wrap(Frame.allocate(stream), 0);
+        long lastSequence = lastReportSequences.getOrDefault(session, 0L);
+        stream.session(session).lastReportSequence(lastSequence).nextReportSequence(lastSequence + 1);
+        getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
     }
 
     HistoryWriter getWriter() {

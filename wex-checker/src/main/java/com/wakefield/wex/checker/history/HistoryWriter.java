@@ -40,7 +40,7 @@ public final class HistoryWriter implements AutoCloseable {
         appendRecord(HistoryFormat.REPORT, receivingSession - report.session(), arrivalTimeNs);
     }
 
-    /** Records the start of a stream. Only the first one of each stream matters; later ones are harmless. */
+    /** Records the start or resumption of a stream, after each login. */
     public void recordStreamOpened(int receivingSession, StreamOpenedDecoder stream, long arrivalTimeNs) {
         putBody(stream.buffer(), stream.offset(), StreamOpenedDecoder.BLOCK_LENGTH);
         appendRecord(HistoryFormat.STREAM_OPENED, receivingSession, arrivalTimeNs);
