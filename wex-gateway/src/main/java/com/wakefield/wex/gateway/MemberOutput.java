@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Refusal;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -62,6 +63,10 @@ final class MemberOutput {
     void onRouteFullChange(boolean full) {
         fullRouteCount += full ? 1 : -1;
         updateReadInterest();
+    }
+
+    void disconnect(String cause) {
+        connection.disconnect(DisconnectReason.CLOSED, cause);
     }
 
     private void poll() {

@@ -146,6 +146,17 @@ final class PartitionClient {
         }
     }
 
+    /**
+     * When all three replicas are silent, this gateway's own network is the likely cause. Its members may still get its
+     * heartbeats, so it disconnects them once, which moves them to another gateway.
+     */
+    void onReplicaTimeout() {
+        if (replicas.stream().noneMatch(replica -> replica.getConnection().isOpen())) {
+            LOG.warn("no replica of partition {} is reachable; disconnecting the members", index);
+            reportRouter.disconnectMembers("this gateway cannot reach partition " + index);
+        }
+    }
+
     private void expireHeldOrders() {
         for (int remaining = waitingRoutes.size(); remaining > 0; remaining--) {
             SessionRoute route = waitingRoutes.remove();

@@ -36,6 +36,7 @@ final class ReplicaLink implements ConnectionHandler {
     private ReplicaRole role = ReplicaRole.RECOVERING;
     private long epoch;
     private long acknowledgedSequence;
+    private boolean connected;
 
     ReplicaLink(EventLoop loop, ClusterConfig config, Credentials credentials, PartitionClient partition, int index) {
         NodeConfig replica = config.getReplicas(partition.getIndex()).get(index);
@@ -71,6 +72,7 @@ final class ReplicaLink implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection connection) {
+        connected = true;
         partition.sendOpenLink(connection, 0);
     }
 
@@ -99,6 +101,10 @@ final class ReplicaLink implements ConnectionHandler {
         }
         role = ReplicaRole.RECOVERING;
         partition.onReplicaChange();
+        if (connected && reason == DisconnectReason.TIMEOUT) {
+            partition.onReplicaTimeout();
+        }
+        connected = false;
     }
 
     @Override

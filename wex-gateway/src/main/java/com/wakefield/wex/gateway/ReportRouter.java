@@ -66,6 +66,14 @@ final class ReportRouter {
         }
     }
 
+    void disconnectMembers(String cause) {
+        for (Subscription subscription : subscriptionsBySession.values()) {
+            for (ReportStream stream : subscription.streams) {
+                stream.disconnectMember(cause);
+            }
+        }
+    }
+
     /** Restarts the replay of a stream whose member has resumed reading. */
     void resumeStream(ReportStream stream) {
         Subscription subscription = subscriptionsBySession.get(stream.getSession());

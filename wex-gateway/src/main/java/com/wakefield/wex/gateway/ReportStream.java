@@ -33,6 +33,10 @@ final class ReportStream {
         nextSequence = firstSequence;
     }
 
+    void disconnectMember(String cause) {
+        output.disconnect(cause);
+    }
+
     /** Makes the router ask for another status, because the last came from a replica that was too far behind. */
     void requestNewerStatus() {
         needsNewerStatus = true;

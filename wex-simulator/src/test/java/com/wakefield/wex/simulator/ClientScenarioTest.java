@@ -1,6 +1,7 @@
 package com.wakefield.wex.simulator;
 
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
 import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
 import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,6 +60,20 @@ class ClientScenarioTest extends ScriptedScenario {
 
         assertThat(superseded.isAlive()).isFalse();
         assertThat(getReportTypes(counterparty, offer)).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldMoveAMemberOffAGatewayThatCannotReachThePartition() {
+        gateways.get(1).crash();
+        simulation.runFor(Duration.ofSeconds(1));
+        exchange.waitUntilRecovered();
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+
+        blockLinks(replicas, List.of(gateways.get(0)));
+        trader.send(trader.getGenerator().createCancel(order, 0));
+        simulation.runFor(Duration.ofSeconds(4));
+
+        assertThat(getReportTypes(trader, order)).startsWith(ACCEPTED, CANCELED);
     }
 
     @Test
