@@ -26,6 +26,8 @@ import java.util.random.RandomGenerator;
 final class FaultInjector {
     private static final long MIN_DURATION_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_DURATION_NS = MILLISECONDS.toNanos(4_000);
+    private static final int BURSTS_PER_FLOOD = 40;
+    private static final int FLOOD_REQUEST_COUNT = 25_000;
 
     private final SimulatedExchange exchange;
     private final SimulatedCluster cluster;
@@ -53,10 +55,11 @@ final class FaultInjector {
         }
         RunLog.record(target.getName(), "fault: " + fault);
         switch (fault) {
-            case CRASH -> target.crash();
+            case CRASH -> crash(target.getProcess());
             case CRASH_AT_SYSTEM_CALL -> crashAtSystemCall(target.getProcess());
             case PAUSE -> pause(target.getProcess());
             case POWER_LOSS -> cutPower(target);
+            case RESET_CONNECTIONS -> target.getProcess().resetConnections(random.nextDouble(0.2, 1.2));
             case BLOCK_LINKS -> degradeLinks(target, link -> link.setBlocked(true));
             case SLOW_LINKS -> degradeLinks(target, link -> link.setLatencyNs(drawLatencyNs()));
             case LOSSY_LINKS -> degradeLinks(target, link -> link.setLossProbability(random.nextDouble(0.2)));
@@ -66,6 +69,7 @@ final class FaultInjector {
             case BIT_FLIP -> flipBits((ClusterNode) target);
             case FULL_DISK -> fillDisk(((ClusterNode) target).getDisk());
             case SLOW_DISK -> slowDownDisk(((ClusterNode) target).getDisk());
+            case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
             case REPLICA_SET_CRASH -> getReplicaSet(target).forEach(ClusterNode::crash);
             case REPLICA_SET_POWER_LOSS -> getReplicaSet(target).forEach(this::cutPower);
             case REPLACE_MACHINE -> replaceMachine((ClusterNode) target);
@@ -81,16 +85,18 @@ final class FaultInjector {
         diskImagesByNode.put(node.getName(), node.getDisk().createImage());
     }
 
-    /** Ends every fault that is still in effect. */
+    /** Ends every fault that is still in effect, and stops restarting processes. */
     void undoAll() {
         while (!pendingUndoActions.isEmpty()) {
             pendingUndoActions.remove(0).run();
         }
+        exchange.getProcesses().forEach(process -> process.setExitListener(() -> {}));
     }
 
     private boolean isApplicable(Fault fault, SupervisedProcess target) {
         return switch (fault) {
-            case CRASH, CRASH_AT_SYSTEM_CALL, PAUSE, STANDBY_LOGIN -> target.isRunning();
+            case CRASH, CRASH_AT_SYSTEM_CALL, PAUSE, RESET_CONNECTIONS, SLOW_WORKERS, STANDBY_LOGIN ->
+                target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
             case EMPTY_DISK, BIT_FLIP -> mayLoseData(target);
@@ -121,6 +127,11 @@ final class FaultInjector {
         if (target instanceof Member trader && random.nextBoolean()) {
             simulation.schedule(MIN_DURATION_NS / 10, () -> retryRecentRequests(trader));
         }
+    }
+
+    private void crash(SimulatedProcess process) {
+        process.resetConnections(random.nextInt(3) / 2.0);
+        process.crash();
     }
 
     private void crashAtSystemCall(SimulatedProcess process) {
@@ -197,6 +208,11 @@ final class FaultInjector {
         scheduleUndo(() -> disk.setLatencyNs(0));
     }
 
+    private void slowDownWorkers(SimulatedProcess process) {
+        process.setWorkerSlowdown((int) simulation.drawLogUniform(10, 500));
+        scheduleUndo(() -> process.setWorkerSlowdown(1));
+    }
+
     private void replaceMachine(ClusterNode node) {
         SimulatedProcess replaced = node.replaceMachine();
         scheduleUndo(() -> {
@@ -216,8 +232,18 @@ final class FaultInjector {
         trader.getGenerator().getRecentRequests(random.nextInt(1, 40)).forEach(trader::send);
     }
 
+    /** A few bursts are large enough to fill a gateway's output buffer, and come from a member that is not reading. */
     private void sendBurst(Member trader) {
-        sendRequests(trader, simulation.drawLogUniform(20, 2_000));
+        if (random.nextInt(BURSTS_PER_FLOOD) > 0) {
+            sendRequests(trader, simulation.drawLogUniform(20, 2_000));
+            return;
+        }
+        for (ClusterNode gateway : cluster.getNodes(NodeKind.GATEWAY)) {
+            SimulatedLink link = simulation.getNetwork().getLink(gateway.getName(), trader.getName());
+            link.setBlocked(true);
+            scheduleUndo(link::reset);
+        }
+        sendRequests(trader, FLOOD_REQUEST_COUNT);
     }
 
     private void sendRequests(Member trader, long requestCount) {

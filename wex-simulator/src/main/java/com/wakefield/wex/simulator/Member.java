@@ -101,6 +101,10 @@ final class Member extends SupervisedProcess {
         return sessions.get(sessions.size() - 1);
     }
 
+    private boolean hasSent(long requestId) {
+        return sessions.stream().anyMatch(session -> session.hasSent(requestId));
+    }
+
     private boolean isEndOfStream(StreamPosition position) {
         ExpectedResults expected = cluster.getMonitor(position.partition()).getExpectedResults();
         return position.lastReportSequence() == expected.getLastReportSequence(position.session());
@@ -108,6 +112,9 @@ final class Member extends SupervisedProcess {
 
     private void onReport(ReportDecoder report) {
         cluster.getMonitor(report.partition()).getExpectedResults().checkReceivedReport(report);
+        if (report.session() == account.session() && report.requestId() != 0 && !hasSent(report.requestId())) {
+            throw new AssertionError("no client of the session sent the request of " + report);
+        }
         RunLog.count(report.reportType().name());
         if (report.reportType() == ReportType.ACCEPTED) {
             lastAcceptedOrderIds[report.partition()] = report.orderId();

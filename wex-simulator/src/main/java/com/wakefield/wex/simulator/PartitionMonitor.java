@@ -42,8 +42,8 @@ final class PartitionMonitor {
         return expectedResults;
     }
 
-    JournalEnd getSavedEnd() {
-        return savedJournal.getEnd();
+    long getSavedPosition() {
+        return savedJournal.getEndPosition();
     }
 
     /** Runs {@code listener} whenever a replica changes its role or epoch. */

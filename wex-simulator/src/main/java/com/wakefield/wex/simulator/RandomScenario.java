@@ -50,6 +50,10 @@ final class RandomScenario {
             try (SimulatedExchange exchange = new SimulatedExchange(simulation, parameters)) {
                 new RandomScenario(simulation, exchange).runLoadAndFaults();
                 RunLog.trace("simulator", "load and faults have ended");
+                if (simulation.getRandom().nextBoolean()) {
+                    exchange.waitUntilRecovered();
+                    new LastingFailure(exchange).verifyAvailability();
+                }
                 exchange.verify();
             }
         });

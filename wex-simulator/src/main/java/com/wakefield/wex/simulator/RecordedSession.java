@@ -21,6 +21,7 @@ final class RecordedSession implements SessionListener {
     private final MemoryHistory history;
     private final ReportListener listener;
     private final TradingSession session;
+    private final long firstRequestId;
     private final UnsafeBuffer sentRequest = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
 
     RecordedSession(
@@ -34,6 +35,7 @@ final class RecordedSession implements SessionListener {
         this.history = new MemoryHistory(historyName);
         this.listener = listener;
         this.session = new TradingSession(process.getLoop(), options, this);
+        this.firstRequestId = session.getNextRequestId();
     }
 
     TradingSession getSession() {
@@ -42,6 +44,10 @@ final class RecordedSession implements SessionListener {
 
     MemoryHistory getHistory() {
         return history;
+    }
+
+    boolean hasSent(long requestId) {
+        return requestId >= firstRequestId && requestId < session.getNextRequestId();
     }
 
     void send(RequestDecoder request) {

@@ -2,6 +2,7 @@ package com.wakefield.wex.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
@@ -20,6 +21,10 @@ import java.util.stream.Stream;
 final class SimulatedExchange implements AutoCloseable {
     /** Longer than the idle timeout of a connection followed by the longest reconnection delays. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A subscriber whose relay is alive but has no upstream tries another one only once per probe interval. */
+    private static final Duration FEED_FAILOVER_TIMEOUT =
+            RECOVERY_TIMEOUT.plusNanos(FailoverOptions.DEFAULTS.probeIntervalNs());
 
     private static final Duration FEED_CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
@@ -83,16 +88,22 @@ final class SimulatedExchange implements AutoCloseable {
     /** Checks progress, now that faults and load have ended, and then every history against the journals. */
     void verify() {
         waitUntilRecovered();
-        for (Member trader : traders) {
-            cluster.getListings().forEach(listing -> verifyOrderIsAccepted(trader, listing));
-        }
+        verifyOrdersAreAccepted();
         waitForAll(subscribers, Subscriber::isCaughtUp, FEED_CATCH_UP_TIMEOUT, "showing the true books");
         waitUntilRecovered();
         if (cluster.getMonitors().stream()
                 .anyMatch(monitor -> monitor.getExpectedResults().hasUnfinishedMassCancel())) {
             throw new AssertionError("a mass cancel was never finished");
         }
+        waitForAll(cluster.getNodes(NodeKind.REPLICA), this::hasWholeJournal, RECOVERY_TIMEOUT, "storing every entry");
         HistoryCheck.checkHistories(this);
+    }
+
+    /** Checks that trading, drop copies and feeds continue, although a node may have failed for good. */
+    void verifyAvailability() {
+        verifyOrdersAreAccepted();
+        waitForAll(members, Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
+        waitForAll(subscribers, Subscriber::isCaughtUp, FEED_FAILOVER_TIMEOUT, "showing the true books");
     }
 
     /** Frees the native memory of the nodes. */
@@ -103,6 +114,17 @@ final class SimulatedExchange implements AutoCloseable {
 
     private Stream<Member> createMembers(AccessProtocol protocol) {
         return cluster.getConfig().getAccounts(protocol).stream().map(account -> new Member(cluster, account));
+    }
+
+    private boolean hasWholeJournal(ClusterNode replica) {
+        long savedPosition = cluster.getMonitor(replica.getConfig().partition()).getSavedPosition();
+        return HistoryCheck.readJournal(replica, cluster.getParameters().logSizes(), entry -> {}) >= savedPosition;
+    }
+
+    private void verifyOrdersAreAccepted() {
+        for (Member trader : traders) {
+            cluster.getListings().forEach(listing -> verifyOrderIsAccepted(trader, listing));
+        }
     }
 
     /** Repeats a refused order, because a timeout that a fault started can still cause one more failover. */

@@ -28,7 +28,8 @@ final class SimulatedExecutor implements Executor {
 
     private void scheduleNextTask() {
         long blockedNs = Math.max(0, blockedUntilNs - simulation.getNowNs());
-        process.schedule(blockedNs + simulation.drawLogUniform(MIN_DELAY_NS, MAX_DELAY_NS), this::runNextTask);
+        long delayNs = simulation.drawLogUniform(MIN_DELAY_NS, MAX_DELAY_NS) * process.getWorkerSlowdown();
+        process.schedule(blockedNs + delayNs, this::runNextTask);
     }
 
     private void runNextTask() {

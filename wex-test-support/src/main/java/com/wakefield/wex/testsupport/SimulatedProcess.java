@@ -40,6 +40,7 @@ public final class SimulatedProcess {
     private long systemCallDurationNs;
     private int systemCallsUntilCrash;
     private int lastWorkCount;
+    private int workerSlowdown = 1;
 
     SimulatedProcess(Simulation simulation, SimulatedHost host) {
         this.simulation = simulation;
@@ -90,7 +91,7 @@ public final class SimulatedProcess {
     public void crash() {
         if (alive) {
             alive = false;
-            platform.getNetwork().closeChannels(SimulatedChannel.class);
+            platform.getNetwork().getChannels(SimulatedChannel.class).forEach(SimulatedChannel::close);
             if (simulation.getCurrentProcess() != this) {
                 runExitHooks();
             }
@@ -106,7 +107,21 @@ public final class SimulatedProcess {
 
     /** Frees the process's ports without its knowledge, as if its address had moved to another machine. */
     public void closeListeners() {
-        platform.getNetwork().closeChannels(SimulatedListener.class);
+        platform.getNetwork().getChannels(SimulatedListener.class).forEach(SimulatedListener::close);
+    }
+
+    /** Resets each connection with {@code probability}. The data in flight on it is lost in both directions. */
+    public void resetConnections(double probability) {
+        for (SimulatedSocket socket : platform.getNetwork().getChannels(SimulatedSocket.class)) {
+            if (simulation.getRandom().nextDouble() < probability) {
+                socket.abort();
+            }
+        }
+    }
+
+    /** Multiplies the delay before each task of a worker thread by {@code factor}. */
+    public void setWorkerSlowdown(int factor) {
+        workerSlowdown = factor;
     }
 
     /** Stops all threads like SIGSTOP. The host still accepts connections and buffers their input. */
@@ -118,6 +133,10 @@ public final class SimulatedProcess {
         paused = false;
         suspendedActions.forEach(action -> schedule(drawIterationNs(), action));
         suspendedActions.clear();
+    }
+
+    int getWorkerSlowdown() {
+        return workerSlowdown;
     }
 
     void wake() {

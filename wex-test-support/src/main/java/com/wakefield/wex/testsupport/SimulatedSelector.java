@@ -74,7 +74,7 @@ final class SimulatedSelector implements Network {
         channels.remove(channel);
     }
 
-    void closeChannels(Class<? extends SimulatedChannel> type) {
-        channels.stream().filter(type::isInstance).toList().forEach(SimulatedChannel::close);
+    <T extends SimulatedChannel> List<T> getChannels(Class<T> type) {
+        return channels.stream().filter(type::isInstance).map(type::cast).toList();
     }
 }

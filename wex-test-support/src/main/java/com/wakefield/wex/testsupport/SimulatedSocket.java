@@ -22,6 +22,7 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     private boolean established;
     private boolean endOfStream;
     private boolean closed;
+    private boolean aborted;
     private boolean readInterest = true;
     private boolean writeInterest;
 
@@ -44,6 +45,15 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
             accepted.established = true;
             accepted.outgoingPackets.send(this::onEstablished);
         });
+    }
+
+    /** Fails both ends with a reset, and discards the data in flight. */
+    void abort() {
+        if (established) {
+            aborted = true;
+            fail("Connection reset");
+            sendReset();
+        }
     }
 
     @Override
@@ -152,7 +162,7 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     private void onData(int length) {
         if (closed) {
             sendReset();
-        } else {
+        } else if (!aborted && !requireNonNull(peer).aborted) {
             input.markArrived(length);
             wakeIfReady();
         }

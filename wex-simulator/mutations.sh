@@ -1,0 +1,77 @@
+# The bugs that check-mutations plants, one at a time: NAME CLASS SEARCH REPLACEMENT [SEARCH REPLACEMENT]...
+
+# Saving entries
+check_mutation acknowledge-from-one-copy PrimaryRole \
+  'Math.min(acknowledgedPosition,' 'Math.max(acknowledgedPosition,'
+check_mutation keep-acks-of-an-older-epoch PrimaryRole \
+  'acknowledgedPosition = 0;' ''
+check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
+  'return syncBeforeAck ? syncedPosition' 'return false ? syncedPosition'
+check_mutation skip-directory-sync SegmentFiles \
+  'disk.syncDirectory();' ''
+check_mutation truncate-to-commit-position BackupRole \
+  'primary = candidate;' 'primary = candidate;
+   long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
+   if (commitPosition < journal.getEndPosition()) { truncateJournal(commitPosition); }'
+
+# Elections and recovery
+check_mutation vote-while-recovering Election \
+  '|| !state.isRecovering())' '|| true)'
+check_mutation vote-for-a-shorter-journal Election \
+  '&& compareJournals(request) >= 0' ''
+check_mutation vote-twice-in-an-epoch Election \
+  'request.epoch() > state.getEpoch()' 'request.epoch() >= state.getEpoch()'
+check_mutation compare-journals-by-position-only JournalEnd \
+  'lastEpoch == other.lastEpoch' 'true'
+check_mutation trust-the-disk-at-start ReplicaState \
+  'role = ReplicaRole.RECOVERING;' 'role = ReplicaRole.BACKUP;'
+check_mutation recover-before-catching-up BackupRole \
+  'recoveryPosition = candidate' 'recoveryPosition = 0 * candidate'
+check_mutation recover-from-one-answer BackupRole \
+  '!isEpochConfirmed()' 'false'
+check_mutation never-step-down PrimaryRole \
+  'stepDown("no backup is reachable");' ''
+
+# Storage
+check_mutation ignore-record-checksums RecordBuffer \
+  '|| record.getChecksum() != computeChecksum(offset, length)' ''
+check_mutation never-backfill-history LogRepairer \
+  'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
+
+# Sessions and retries
+check_mutation no-login-fence MatchingEngine \
+  '|| session.loginNumber != input.loginNumber()' ''
+check_mutation no-order-id-deduplication MatchingEngine \
+  'session.highestOrderId = orderId;' ''
+check_mutation no-resend-after-failover PartitionClient \
+  'window.resendAll(primary.getConnection());' ''
+check_mutation journal-resent-inputs-again Sequencer \
+  'linkSequence <= link.linkSequence' 'false' \
+  'linkSequence != link.linkSequence + 1' 'false'
+check_mutation busy-for-a-possibly-effective-id SessionRoute \
+  'isUnusedId ? ReportType.BUSY' 'true ? ReportType.BUSY'
+check_mutation forward-a-retry-of-a-busy-id RequestRouter \
+  'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
+check_mutation resend-an-id-that-got-busy RetryQueue \
+  '&& repeats.refused' '&& false'
+check_mutation skip-missed-reports ReportStream \
+  'reportSequence == nextSequence' 'reportSequence >= nextSequence'
+
+# Overload
+check_mutation refuse-cancels HeldInputs \
+  'if (Requests.isCancel(' 'if (false && Requests.isCancel('
+check_mutation hold-orders-too-long HeldInputs \
+  '>= MAX_QUEUED_NS' '>= 2 * MAX_QUEUED_NS'
+check_mutation overtake-held-cancels HeldInputs \
+  'overdueCancels.isEmpty() ? recentInputs' '!recentInputs.isEmpty() ? recentInputs'
+check_mutation never-resume-a-slow-member MemberOutput \
+  'onCapacityAvailable.run();' ''
+
+# Market data
+check_mutation publish-unsaved-entries JournalStream \
+  'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
+check_mutation publish-mid-sweep SubscriberSession \
+  'dirtyQueue.addLast(subscription);' 'dirtyQueue.addLast(subscription); startRound();'
+check_mutation never-resubscribe FeedClient \
+  'subscriptions.values().forEach(FeedClient.this::requestImage);' \
+  'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
