@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -173,7 +174,8 @@ final class SubscriberThread {
             future.join();
         } catch (CompletionException e) {
             Throwable cause = requireNonNull(e.getCause());
-            throw new IllegalStateException("subscribers failed: " + cause.getMessage(), cause);
+            throw new IllegalStateException(
+                    "subscribers failed: " + Objects.toString(cause.getMessage(), cause.toString()), cause);
         }
     }
 }

@@ -31,10 +31,6 @@ final class ThrottledSocket implements Socket {
         this.readListener = readListener;
         this.bytesPerRead = readBytesPerSecond / READS_PER_SECOND;
         this.readTimer = loop.createTimer(this::onReadTimer);
-        if (bytesPerRead > 0) {
-            readTimer.scheduleRepeating(SECONDS.toNanos(1) / READS_PER_SECOND);
-            updateInterest();
-        }
     }
 
     void setStalled(boolean stalled) {
@@ -58,6 +54,11 @@ final class ThrottledSocket implements Socket {
     @Override
     public int read(ByteBuffer destination) throws IOException {
         readListener.accept(this);
+        // The first read waits for readiness, because a socket cannot be read while it is connecting.
+        if (bytesPerRead > 0 && !readTimer.isScheduled()) {
+            readTimer.scheduleRepeating(SECONDS.toNanos(1) / READS_PER_SECOND);
+            updateInterest();
+        }
         int limit = destination.limit();
         if (bytesPerRead > 0 && bytesPerRead < destination.remaining()) {
             destination.limit(destination.position() + bytesPerRead);
@@ -85,6 +86,6 @@ final class ThrottledSocket implements Socket {
     }
 
     private void updateInterest() {
-        socket.setInterest(readable && !stalled && bytesPerRead == 0, writable);
+        socket.setInterest(readable && !stalled && !readTimer.isScheduled(), writable);
     }
 }
