@@ -88,6 +88,11 @@ public final class Connection {
         return output.getPendingBytes();
     }
 
+    /** See {@link OutputBuffer#trimCapacity}. */
+    public void trimOutputBuffer() {
+        output.trimCapacity();
+    }
+
     /** Returns whether the socket's send buffer was full at the last write. */
     public boolean isWriteBlocked() {
         return writeBlocked;

@@ -2,6 +2,7 @@ package com.wakefield.wex.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.codec.DisconnectReason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,8 +83,10 @@ public final class EventLoop implements AutoCloseable {
 
     /** Accepts connections on {@code endpoint} and passes those that authenticate to {@code acceptor}. */
     public Network.Listener listen(Endpoint endpoint, ConnectionOptions options, Acceptor acceptor) {
+        UnauthenticatedConnections<Connection> unauthenticated = new UnauthenticatedConnections<>(
+                (connection, cause) -> connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, cause));
         return network.listen(endpoint, socket -> {
-            ServerHandshake handshake = new ServerHandshake(signer, getRandom(), acceptor);
+            ServerHandshake handshake = new ServerHandshake(signer, getRandom(), acceptor, unauthenticated);
             handshake.sendChallenge(new Connection(this, socket, options, handshake));
         });
     }

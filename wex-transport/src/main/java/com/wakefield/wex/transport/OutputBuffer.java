@@ -9,11 +9,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The bytes waiting to be written to one socket, in native memory that grows on demand. */
 public final class OutputBuffer {
     private static final int MIN_CAPACITY = 1024;
+    private static final int MAX_IDLE_CAPACITY = 64 * 1024;
+    private static final int MAX_CAPACITY_TO_PEAK_RATIO = 64;
 
     private ByteBuffer byteBuffer = ByteBuffer.allocate(0);
     private final UnsafeBuffer buffer = new UnsafeBuffer(byteBuffer);
     private int startOffset;
     private int endOffset;
+    private int peakEndOffset;
 
     public MutableDirectBuffer getBuffer() {
         return buffer;
@@ -35,6 +38,7 @@ public final class OutputBuffer {
 
     /** Writes as many pending bytes as {@code socket} accepts. */
     public void writeTo(Socket socket) throws IOException {
+        peakEndOffset = Math.max(peakEndOffset, endOffset);
         startOffset += socket.write(byteBuffer.limit(endOffset).position(startOffset));
         if (startOffset == endOffset) {
             clear();
@@ -51,6 +55,16 @@ public final class OutputBuffer {
     public void release() {
         clear();
         replaceByteBuffer(ByteBuffer.allocate(0));
+    }
+
+    /** Frees the memory that a burst has left, if little of it was used since the previous call. */
+    public void trimCapacity() {
+        if (endOffset == 0
+                && buffer.capacity() > MAX_IDLE_CAPACITY
+                && peakEndOffset < buffer.capacity() / MAX_CAPACITY_TO_PEAK_RATIO) {
+            release();
+        }
+        peakEndOffset = 0;
     }
 
     // Leaves at least half of the buffer free, so that each byte is moved a constant number of times on average.

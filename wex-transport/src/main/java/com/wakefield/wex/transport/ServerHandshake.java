@@ -13,15 +13,22 @@ import java.util.random.RandomGenerator;
 final class ServerHandshake implements ConnectionHandler {
     private final Signer signer;
     private final Acceptor acceptor;
+    private final UnauthenticatedConnections<Connection> unauthenticated;
     private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
 
-    ServerHandshake(Signer signer, RandomGenerator random, Acceptor acceptor) {
+    ServerHandshake(
+            Signer signer,
+            RandomGenerator random,
+            Acceptor acceptor,
+            UnauthenticatedConnections<Connection> unauthenticated) {
         this.signer = signer;
         this.acceptor = acceptor;
+        this.unauthenticated = unauthenticated;
         random.nextBytes(serverNonce);
     }
 
     void sendChallenge(Connection connection) {
+        unauthenticated.add(connection);
         connection
                 .append(new ChallengeEncoder())
                 .protocolVersion(Signer.PROTOCOL_VERSION)
@@ -52,11 +59,12 @@ final class ServerHandshake implements ConnectionHandler {
         }
         byte[] serverSignature = signer.sign(Signer.SERVER_LABEL, serverNonce, clientNonce, username, password);
         connection.append(new AuthenticatedEncoder()).putSignature(serverSignature, 0, Signer.SIGNATURE_LENGTH);
+        unauthenticated.remove(connection);
         connection.completeHandshake(() -> acceptor.accept(connection, username));
     }
 
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
-        // The application has not seen this connection, so it has no state to release.
+        unauthenticated.remove(connection);
     }
 }

@@ -10,11 +10,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  * any slot between the head and the tail can be accessed by its number.
  */
 public final class SlotQueue {
+    private static final int MAX_IDLE_CAPACITY = 64 * 1024;
+
     private final int slotLength;
     private final UnsafeBuffer buffer;
     private int slotMask;
     private long headSequence;
     private long tailSequence;
+    private long headSequenceAtLastTrim;
 
     /** Creates a queue whose first slot will have the number {@code firstSequence}. */
     public SlotQueue(int slotLength, int initialSlotCount, long firstSequence) {
@@ -68,6 +71,15 @@ public final class SlotQueue {
     /** Removes the {@code count} oldest slots. */
     public void removeSlots(int count) {
         headSequence += Objects.checkIndex(count, size() + 1);
+    }
+
+    /** Frees the memory that a burst has left, if the queue has been empty since the previous call. */
+    public void trimCapacity() {
+        if (headSequenceAtLastTrim == tailSequence && buffer.capacity() > MAX_IDLE_CAPACITY) {
+            buffer.wrap(new byte[slotLength]);
+            slotMask = 0;
+        }
+        headSequenceAtLastTrim = headSequence;
     }
 
     // With the old contents in both halves, every slot is at its offset under the new mask.

@@ -54,6 +54,24 @@ class OutputBufferTest {
         assertThat(writtenBytes.toByteArray()).isEqualTo(appendedBytes.toByteArray());
     }
 
+    @Test
+    void shouldFreeTheMemoryOfABurstOnlyAfterAnIntervalOfLowUse() throws IOException {
+        appendRandomBytes(1_000_000);
+        output.trimCapacity();
+        while (output.getPendingBytes() > 0) {
+            output.writeTo(socket);
+        }
+        output.trimCapacity();
+        assertThat(output.getBuffer().capacity()).isGreaterThanOrEqualTo(1_000_000);
+
+        appendRandomBytes(BYTES_PER_WRITE);
+        output.writeTo(socket);
+        output.trimCapacity();
+
+        assertThat(output.getBuffer().capacity()).isZero();
+        assertThat(writtenBytes.toByteArray()).isEqualTo(appendedBytes.toByteArray());
+    }
+
     private void appendRandomBytes(int length) {
         byte[] bytes = new byte[length];
         random.nextBytes(bytes);

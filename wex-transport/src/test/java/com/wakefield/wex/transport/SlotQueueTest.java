@@ -27,6 +27,23 @@ class SlotQueueTest {
     }
 
     @Test
+    void shouldFreeTheMemoryOfABurstOnlyAfterAnIdleInterval() {
+        SlotQueue queue = new SlotQueue(8, 4, 1);
+        for (int count = 0; count < 100_000; count++) {
+            queue.addSlot();
+        }
+        queue.trimCapacity();
+        queue.removeSlots(100_000);
+        queue.trimCapacity();
+        assertThat(queue.getBuffer().capacity()).isGreaterThan(800_000);
+
+        queue.trimCapacity();
+
+        assertThat(queue.getBuffer().capacity()).isEqualTo(8);
+        assertThat(queue.addSlot()).isEqualTo(queue.getOffset(100_001)).isZero();
+    }
+
+    @Test
     void shouldRefuseToRemoveMoreSlotsThanItHas() {
         SlotQueue queue = new SlotQueue(8, 4, 1);
         queue.addSlot();

@@ -53,10 +53,6 @@ final class SoupConnection implements ByteConnection.Handler {
         setDeadline(IDLE_TIMEOUT_NS);
     }
 
-    boolean isAuthorized() {
-        return authorized;
-    }
-
     /**
      * Sends the next batch if the socket has taken the previous one. Returns 1 if there may be more to send at once.
      */
@@ -144,6 +140,7 @@ final class SoupConnection implements ByteConnection.Handler {
                     "this port is at its limit of " + server.getMaxReaderCount() + " readers");
         } else {
             authorized = true;
+            server.addReader(this);
             requestedSequence = sequence.isEmpty() ? 0 : Long.parseLong(sequence);
             setDeadline(SEQUENCE_TIMEOUT_NS);
         }

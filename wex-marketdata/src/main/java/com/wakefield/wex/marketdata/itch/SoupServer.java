@@ -9,6 +9,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,9 @@ final class SoupServer implements Agent {
     private final List<Account> accounts;
     private final int maxReaderCount;
     private final CursorFactory cursorFactory;
-    private final List<SoupConnection> connections = new ArrayList<>();
+    private final List<SoupConnection> readers = new ArrayList<>();
+    private final UnauthenticatedConnections<SoupConnection> unauthenticated =
+            new UnauthenticatedConnections<>(SoupConnection::disconnect);
 
     /** Opens the stream for a login. */
     @FunctionalInterface
@@ -43,15 +46,17 @@ final class SoupServer implements Agent {
         this.maxReaderCount = maxReaderCount;
         this.cursorFactory = cursorFactory;
         loop.getNetwork()
-                .listen(node.getEndpoint(service), socket -> connections.add(new SoupConnection(loop, socket, this)));
+                .listen(
+                        node.getEndpoint(service),
+                        socket -> unauthenticated.add(new SoupConnection(loop, socket, this)));
     }
 
     @Override
     public int doWork(long nowNs) {
         int workCount = 0;
         // Backwards, because a connection removes itself when it closes.
-        for (int index = connections.size() - 1; index >= 0; index--) {
-            workCount += connections.get(index).sendPackets();
+        for (int index = readers.size() - 1; index >= 0; index--) {
+            workCount += readers.get(index).sendPackets();
         }
         return workCount;
     }
@@ -78,15 +83,21 @@ final class SoupServer implements Agent {
     }
 
     boolean isFull() {
-        return connections.stream().filter(SoupConnection::isAuthorized).count() >= maxReaderCount;
+        return readers.size() >= maxReaderCount;
+    }
+
+    void addReader(SoupConnection connection) {
+        unauthenticated.remove(connection);
+        readers.add(connection);
     }
 
     void removeConnection(SoupConnection connection) {
-        connections.remove(connection);
+        unauthenticated.remove(connection);
+        readers.remove(connection);
     }
 
     void disconnectAll(String cause) {
-        List.copyOf(connections).forEach(connection -> connection.disconnect(cause));
+        List.copyOf(readers).forEach(connection -> connection.disconnect(cause));
     }
 
     private static byte[] normalizePassword(String password) {

@@ -35,6 +35,9 @@ import java.nio.ByteBuffer;
 final class WebSocketConnection implements ByteConnection.Handler {
     private static final String PATH = "/feed";
     private static final int MAX_MESSAGE_LENGTH = 256 * 1024;
+    /** Bounds what the codecs buffer for a client that has not logged in. */
+    private static final int MAX_INPUT_BYTES_BEFORE_LOGIN = 16 * 1024;
+
     private static final WebSocketServerProtocolConfig PROTOCOL_CONFIG = WebSocketServerProtocolConfig.newBuilder()
             .websocketPath(PATH)
             .checkStartsWith(true)
@@ -48,6 +51,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
     private final ByteConnection connection;
     private final Timer flushTimer;
     private final EmbeddedChannel channel = createChannel();
+    private long remainingInputBytes = MAX_INPUT_BYTES_BEFORE_LOGIN;
 
     /** Receives the events of a WebSocket. */
     interface Listener {
@@ -74,6 +78,11 @@ final class WebSocketConnection implements ByteConnection.Handler {
                 new WebSocketServerProtocolHandler(PROTOCOL_CONFIG),
                 new WebSocketFrameAggregator(MAX_MESSAGE_LENGTH),
                 new FailureForwarder());
+    }
+
+    /** Call this when the client has logged in. */
+    void removeInputLimit() {
+        remainingInputBytes = Long.MAX_VALUE;
     }
 
     /** Sends a text message. {@code text} is copied before this returns. */
@@ -106,6 +115,11 @@ final class WebSocketConnection implements ByteConnection.Handler {
     public void onInput(ByteBuffer input) {
         if (!channel.isOpen()) {
             flushOutput();
+            return;
+        }
+        remainingInputBytes -= input.remaining();
+        if (remainingInputBytes < 0) {
+            disconnect("no login within the first " + MAX_INPUT_BYTES_BEFORE_LOGIN + " bytes");
             return;
         }
         channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input));

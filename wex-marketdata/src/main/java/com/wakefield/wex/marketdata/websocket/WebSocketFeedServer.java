@@ -19,6 +19,7 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -41,6 +42,8 @@ public final class WebSocketFeedServer {
     private final EventLoop loop;
     private final Conflator conflator;
     private final List<Account> accounts;
+    private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
+            new UnauthenticatedConnections<>(WebSocketConnection::disconnect);
     private final byte[] loggedInMessage;
     private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
 
@@ -76,6 +79,7 @@ public final class WebSocketFeedServer {
             connection = new WebSocketConnection(loop, socket, this);
             setDeadline(LOGIN_TIMEOUT_NS);
             checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+            unauthenticated.add(connection);
         }
 
         @Override
@@ -107,6 +111,7 @@ public final class WebSocketFeedServer {
 
         @Override
         public void onClose() {
+            unauthenticated.remove(connection);
             checkTimer.cancel();
             keepaliveTimer.cancel();
             if (session != null) {
@@ -141,6 +146,8 @@ public final class WebSocketFeedServer {
             } else if (!conflator.reserveConnection()) {
                 connection.disconnect(conflator.describeConnectionLimit());
             } else {
+                unauthenticated.remove(connection);
+                connection.removeInputLimit();
                 session = conflator.openSession(conflation, this);
                 setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
                 keepaliveTimer.scheduleRepeating(KEEPALIVE_INTERVAL_NS);

@@ -1,14 +1,20 @@
 package com.wakefield.wex.transport.system;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
@@ -21,12 +27,18 @@ final class NioListener implements Network.Listener {
 
     /** Bounds the time that a reconnection storm takes from established connections in each iteration. */
     private static final int MAX_ACCEPTS_PER_POLL = 4;
+    /** Left for journal segments, snapshots and outgoing connections: a node that cannot open a file stops. */
+    private static final int RESERVED_FILE_DESCRIPTOR_COUNT = 256;
+
+    private static final long MAX_SOCKET_COUNT = computeMaxSocketCount();
+    private static final long RETRY_DELAY_MS = 100;
+    private static final long WARNING_INTERVAL_NS = SECONDS.toNanos(10);
 
     private final Selector selector;
     private final Consumer<Socket> acceptor;
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
-    private boolean failing;
+    private long nextWarningNs = System.nanoTime();
 
     NioListener(Selector selector, Endpoint requestedEndpoint, Consumer<Socket> acceptor) throws IOException {
         this.selector = selector;
@@ -61,16 +73,48 @@ final class NioListener implements Network.Listener {
                 if (accepted == null) {
                     return;
                 }
-                NioSocket socket = new NioSocket();
-                socket.register(selector, accepted);
-                acceptor.accept(socket);
-                failing = false;
+                registerOrRefuse(accepted);
             }
         } catch (IOException e) {
-            if (!failing) {
-                LOG.warn("cannot accept a connection on {}: {}", endpoint, e.getMessage());
-            }
-            failing = true;
+            logFailure(e.toString());
+            pauseAccepting();
         }
+    }
+
+    private void registerOrRefuse(SocketChannel accepted) throws IOException {
+        if (selector.keys().size() >= MAX_SOCKET_COUNT) {
+            accepted.close();
+            logFailure("the open file limit (ulimit -n) allows only " + MAX_SOCKET_COUNT + " sockets");
+            return;
+        }
+        NioSocket socket = new NioSocket();
+        socket.register(selector, accepted);
+        acceptor.accept(socket);
+    }
+
+    /** A connection that cannot be accepted stays in the backlog, so the selector would otherwise never block. */
+    private void pauseAccepting() {
+        SelectionKey key = channel.keyFor(selector).interestOps(0);
+        CompletableFuture.delayedExecutor(RETRY_DELAY_MS, MILLISECONDS, Runnable::run)
+                .execute(() -> {
+                    if (key.isValid()) {
+                        key.interestOps(SelectionKey.OP_ACCEPT);
+                    }
+                });
+    }
+
+    private void logFailure(String cause) {
+        long nowNs = System.nanoTime();
+        if (nowNs - nextWarningNs >= 0) {
+            nextWarningNs = nowNs + WARNING_INTERVAL_NS;
+            LOG.warn("cannot accept a connection on {}: {}", endpoint, cause);
+        }
+    }
+
+    private static long computeMaxSocketCount() {
+        long fileLimit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : -1;
+        return fileLimit < 0 ? Long.MAX_VALUE : Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_DESCRIPTOR_COUNT);
     }
 }
