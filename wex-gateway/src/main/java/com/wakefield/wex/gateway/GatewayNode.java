@@ -26,17 +26,27 @@ public final class GatewayNode implements Node, Acceptor {
     // The frame limit also bounds what one member can have read in one iteration of the event loop.
     private static final ConnectionOptions MEMBER_OPTIONS =
             new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15));
+    /** Each connection has its own limits, but those of thousands of connections add up to more than a machine has. */
+    static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
 
     private final EventLoop loop;
     private final Directory directory;
     private final List<PartitionClient> partitions;
+    private final MemberConnections connections;
+    private final LoginLimiter loginLimiter;
 
     public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
+        this(loop, config, node, MAX_TOTAL_BUFFERED_BYTES);
+    }
+
+    GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
         this.loop = loop;
         this.directory = new Directory(config);
         this.partitions = IntStream.range(0, config.getPartitionCount())
                 .mapToObj(partition -> new PartitionClient(loop, config, node, partition))
                 .toList();
+        this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
+        this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
     }
 
@@ -59,6 +69,12 @@ public final class GatewayNode implements Node, Acceptor {
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
         return new MemberConnection(
-                loop, directory, partitions, connection, requireNonNull(directory.findAccount(username)));
+                loop,
+                directory,
+                partitions,
+                connections,
+                loginLimiter,
+                connection,
+                requireNonNull(directory.findAccount(username)));
     }
 }

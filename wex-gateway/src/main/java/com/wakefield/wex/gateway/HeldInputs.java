@@ -20,7 +20,7 @@ import org.agrona.DirectBuffer;
 final class HeldInputs {
     private static final int INPUT_LENGTH = InputWindow.MAX_INPUT_LENGTH;
     private static final int ARRIVAL_OFFSET = BitUtil.align(INPUT_LENGTH, Long.BYTES);
-    private static final int SLOT_LENGTH = ARRIVAL_OFFSET + Long.BYTES;
+    static final int SLOT_LENGTH = ARRIVAL_OFFSET + Long.BYTES;
     private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
 
     private final SlotQueue overdueCancels = new SlotQueue(SLOT_LENGTH, 1, 0);
@@ -36,6 +36,11 @@ final class HeldInputs {
 
     int size() {
         return overdueCancels.size() + recentInputs.size();
+    }
+
+    void trimCapacity() {
+        overdueCancels.trimCapacity();
+        recentInputs.trimCapacity();
     }
 
     void add(DirectBuffer input, long nowNs) {

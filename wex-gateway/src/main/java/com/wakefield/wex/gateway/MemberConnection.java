@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
+import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -24,6 +25,8 @@ final class MemberConnection implements ConnectionHandler {
     private final EventLoop loop;
     private final Directory directory;
     private final List<PartitionClient> partitions;
+    private final MemberConnections connections;
+    private final LoginLimiter loginLimiter;
     private final Connection connection;
     private final Account account;
     private final ResumePositions resumePositions;
@@ -34,11 +37,15 @@ final class MemberConnection implements ConnectionHandler {
             EventLoop loop,
             Directory directory,
             List<PartitionClient> partitions,
+            MemberConnections connections,
+            LoginLimiter loginLimiter,
             Connection connection,
             Account account) {
         this.loop = loop;
         this.directory = directory;
         this.partitions = partitions;
+        this.connections = connections;
+        this.loginLimiter = loginLimiter;
         this.connection = connection;
         this.account = account;
         this.resumePositions = new ResumePositions(getReadableSessions(), partitions.size());
@@ -60,6 +67,22 @@ final class MemberConnection implements ConnectionHandler {
         return resumePositions;
     }
 
+    boolean hasLogin() {
+        return login != null;
+    }
+
+    /** Returns the size of the unsent output and of the held requests. */
+    long getBufferedBytes() {
+        return connection.getPendingBytes() + (login == null ? 0 : login.getHeldBytes());
+    }
+
+    void trimBuffers() {
+        connection.trimOutputBuffer();
+        if (login != null) {
+            login.trimBuffers();
+        }
+    }
+
     /** Ends the login and closes the connection. */
     void reject(LoginRejectReason reason, int currentLoginNumber) {
         connection
@@ -69,6 +92,11 @@ final class MemberConnection implements ConnectionHandler {
                 .reason(reason);
         connection.disconnect(DisconnectReason.LOGIN_REJECTED, reason.name());
         closeLogin();
+    }
+
+    @Override
+    public void onOpen(Connection source) {
+        connections.add(this);
     }
 
     @Override
@@ -89,6 +117,7 @@ final class MemberConnection implements ConnectionHandler {
         if (reason == DisconnectReason.PROTOCOL_ERROR || reason == DisconnectReason.TIMEOUT) {
             LOG.info("session {} disconnected: {}", account.session(), message);
         }
+        connections.remove(this);
         closeLogin();
     }
 
@@ -96,10 +125,13 @@ final class MemberConnection implements ConnectionHandler {
         if (request.loginNumber() < 1) {
             throw new ProtocolException("loginNumber " + request.loginNumber() + " is not positive");
         }
-        if (request.tradingDay() == directory.getTradingDay()) {
-            login = new MemberLogin(loop, directory, partitions, this, request);
-        } else {
+        if (request.replayStart() != ReplayStart.START_OF_DAY && request.replayStart() != ReplayStart.LOGIN) {
+            throw new ProtocolException("login has undefined replayStart " + request.replayStartRaw());
+        }
+        if (request.tradingDay() != directory.getTradingDay()) {
             reject(LoginRejectReason.WRONG_TRADING_DAY, 0);
+        } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
+            login = new MemberLogin(loop, directory, partitions, this, request);
         }
     }
 

@@ -80,6 +80,20 @@ final class MemberLogin {
         return requestRouter;
     }
 
+    long getHeldBytes() {
+        long heldBytes = 0;
+        for (SessionRoute route : routes) {
+            heldBytes += route.getHeldBytes();
+        }
+        return heldBytes;
+    }
+
+    void trimBuffers() {
+        for (SessionRoute route : routes) {
+            route.trimBuffers();
+        }
+    }
+
     void close() {
         acceptTimer.cancel();
         Arrays.stream(routes).forEach(SessionRoute::close);

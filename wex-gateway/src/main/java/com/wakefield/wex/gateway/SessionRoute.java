@@ -41,6 +41,14 @@ final class SessionRoute {
         return confirmed;
     }
 
+    int getHeldBytes() {
+        return waiting ? heldInputs.size() * HeldInputs.SLOT_LENGTH : 0;
+    }
+
+    void trimBuffers() {
+        heldInputs.trimCapacity();
+    }
+
     /** The partition has accepted the login, and no order ID above {@code highestOrderId} has taken effect. */
     void confirm(long highestOrderId) {
         confirmed = true;

@@ -14,6 +14,7 @@ import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
@@ -42,16 +43,22 @@ final class TestExchange implements AutoCloseable {
     private final ClusterConfig config;
     private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
     private final Map<NodeConfig, Node> nodes = new HashMap<>();
+    private final long maxGatewayBufferedBytes;
 
     TestExchange() {
+        this(2, ClusterSettings.DEFAULTS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
+    }
+
+    TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes) {
+        this.maxGatewayBufferedBytes = maxGatewayBufferedBytes;
         List<String> hosts =
                 IntStream.range(0, 8).mapToObj(index -> "host-" + index).toList();
         config = new ClusterConfig(
                 TRADING_DAY,
-                ClusterSettings.DEFAULTS,
+                settings,
                 NodePlanner.planNodes(new NodeCounts(2, 2, 1, List.of()), hosts, 9000),
                 List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
-                Accounts.generate(2, simulation.getRandom()),
+                Accounts.generate(sessionCount, simulation.getRandom()),
                 "secret");
         config.getNodes(NodeKind.REPLICA).forEach(this::start);
         config.getNodes(NodeKind.GATEWAY).forEach(this::start);
@@ -65,7 +72,7 @@ final class TestExchange implements AutoCloseable {
     void start(NodeConfig nodeConfig) {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         Node node = nodeConfig.kind() == NodeKind.GATEWAY
-                ? new GatewayNode(process.getLoop(), config, nodeConfig)
+                ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
                 : new ReplicaNode(process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, LOG_SIZES);
         process.addExitHook(node::close);
         processes.put(nodeConfig, process);
@@ -107,6 +114,16 @@ final class TestExchange implements AutoCloseable {
         TestMember member = connect(new SessionOptions(getGatewayEndpoints(), getCredentials(session), TRADING_DAY));
         waitUntil(member.getSession()::isLoggedIn);
         return member;
+    }
+
+    /** Authenticates at the first gateway, without logging in. */
+    RawConnection authenticate(int session) {
+        RawConnection peer = RawConnection.connect(
+                simulation.startProcess("member").getLoop(),
+                getGatewayEndpoints().get(0),
+                getCredentials(session));
+        waitUntil(peer::isOpen);
+        return peer;
     }
 
     void waitUntil(BooleanSupplier condition) {

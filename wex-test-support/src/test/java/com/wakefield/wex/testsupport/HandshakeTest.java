@@ -15,9 +15,6 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Socket;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -30,7 +27,7 @@ class HandshakeTest {
     private final EventLoop clientLoop = simulation.startProcess("client").getLoop();
     private final RecordingHandler server = new RecordingHandler();
     private final RecordingHandler client = new RecordingHandler();
-    private final RawPeer rawPeer = new RawPeer();
+    private RawSocket rawPeer;
 
     @ParameterizedTest
     @CsvSource({"user, wrong", "unknown, secret", "unknown, -"})
@@ -59,17 +56,17 @@ class HandshakeTest {
         DirectBuffer challengeFrame = Frame.allocate(challenge);
         challenge.protocolVersion(1);
         serverLoop.getNetwork().listen(ENDPOINT, socket -> {
-            rawPeer.attach(socket);
-            rawPeer.send(challengeFrame);
-            rawPeer.send(Frame.allocate(new AuthenticatedEncoder()));
+            rawPeer = new RawSocket(socket);
+            rawPeer.send(challengeFrame.byteArray());
+            rawPeer.send(Frame.allocate(new AuthenticatedEncoder()).byteArray());
         });
 
         clientLoop.connect(ENDPOINT, OPTIONS, CREDENTIALS, client);
-        simulation.runUntil(() -> rawPeer.closed, TIMEOUT);
+        simulation.runUntil(() -> rawPeer != null && rawPeer.isClosed(), TIMEOUT);
 
         assertThat(client.openCount).isZero();
         assertThat(client.closeReasons).containsExactly(DisconnectReason.AUTHENTICATION_FAILED);
-        assertThat(rawPeer.getInputText()).contains(CREDENTIALS.username()).doesNotContain(CREDENTIALS.password());
+        assertThat(rawPeer.getCloseText()).contains(CREDENTIALS.username()).doesNotContain(CREDENTIALS.password());
     }
 
     @Test
@@ -107,48 +104,10 @@ class HandshakeTest {
     /** Sends {@code bytes} to a server every 50 ms instead of authenticating, and returns the server's output. */
     private String repeatUntilClosed(DirectBuffer bytes) {
         serverLoop.listen(ENDPOINT, OPTIONS, server);
-        rawPeer.attach(clientLoop.getNetwork().connect(ENDPOINT));
-        clientLoop.createTimer(() -> rawPeer.send(bytes)).scheduleRepeating(50_000_000);
-        simulation.runUntil(() -> rawPeer.closed, TIMEOUT);
+        rawPeer = new RawSocket(clientLoop.getNetwork().connect(ENDPOINT));
+        clientLoop.createTimer(() -> rawPeer.send(bytes.byteArray())).scheduleRepeating(50_000_000);
+        simulation.runUntil(rawPeer::isClosed, TIMEOUT);
         assertThat(server.openCount).isZero();
-        return rawPeer.getInputText();
-    }
-
-    /** A socket without framing or handshake. */
-    private static final class RawPeer implements Socket.Handler {
-        private final ByteBuffer input = ByteBuffer.allocate(4096);
-        private Socket socket;
-        private boolean closed;
-
-        void attach(Socket connected) {
-            socket = connected;
-            socket.setHandler(this);
-        }
-
-        void send(DirectBuffer bytes) {
-            try {
-                socket.write(ByteBuffer.wrap(bytes.byteArray()));
-            } catch (IOException e) {
-                closed = true;
-            }
-        }
-
-        String getInputText() {
-            return new String(input.array(), 0, input.position(), ISO_8859_1);
-        }
-
-        @Override
-        public void onReadable() {
-            try {
-                closed = socket.read(input) < 0;
-            } catch (IOException e) {
-                closed = true;
-            }
-        }
-
-        @Override
-        public void onWritable() {
-            throw new AssertionError("writability was not requested");
-        }
+        return rawPeer.getCloseText();
     }
 }

@@ -1,0 +1,68 @@
+package com.wakefield.wex.gateway;
+
+import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Refuses the logins that would flood the journals or use up a session's login numbers. */
+final class LoginLimiter {
+    static final int BURST_LOGIN_COUNT = 100;
+    static final int LOGINS_PER_SECOND = 10;
+
+    private static final long LOGIN_INTERVAL_NS = SECONDS.toNanos(1) / LOGINS_PER_SECOND;
+    private static final long INITIAL_MAX_LOGIN_NUMBER = 2_000_000_000;
+    private static final long LOGIN_NUMBERS_PER_SECOND = 100;
+
+    private final EventLoop loop;
+    private final long dayStartEpochSecond;
+    // A token bucket per session, stored as the time at which it is full again.
+    private final Map<Integer, Long> bucketFullNsBySession = new HashMap<>();
+
+    LoginLimiter(EventLoop loop, int tradingDay) {
+        this.loop = loop;
+        this.dayStartEpochSecond = LocalDate.parse(Integer.toString(tradingDay), BASIC_ISO_DATE)
+                .atStartOfDay(ZoneOffset.UTC)
+                .toEpochSecond();
+    }
+
+    /** Returns whether the login may proceed, and disconnects {@code connection} if it may not. */
+    boolean admitLogin(Connection connection, int session, int loginNumber) {
+        long maxLoginNumber = computeMaxLoginNumber();
+        if (loginNumber > maxLoginNumber) {
+            connection.disconnect(
+                    DisconnectReason.LIMIT_EXCEEDED,
+                    "loginNumber is " + loginNumber + ", expected at most " + maxLoginNumber);
+        } else if (!tryTakeToken(session)) {
+            connection.disconnect(
+                    DisconnectReason.LIMIT_EXCEEDED,
+                    "this account exceeds " + LOGINS_PER_SECOND + " logins per second");
+        }
+        return connection.isOpen();
+    }
+
+    /** The maximum rises with time. A session that had used a fixed maximum could never log in to cancel its orders. */
+    private long computeMaxLoginNumber() {
+        long elapsedSeconds = NANOSECONDS.toSeconds(loop.getClock().getWallClockNs()) - dayStartEpochSecond;
+        return Math.min(
+                Integer.MAX_VALUE - 1,
+                INITIAL_MAX_LOGIN_NUMBER + LOGIN_NUMBERS_PER_SECOND * Math.max(0, elapsedSeconds));
+    }
+
+    private boolean tryTakeToken(int session) {
+        long nowNs = loop.getNowNs();
+        long bucketFullNs = Math.max(nowNs, bucketFullNsBySession.getOrDefault(session, nowNs)) + LOGIN_INTERVAL_NS;
+        if (bucketFullNs - nowNs > BURST_LOGIN_COUNT * LOGIN_INTERVAL_NS) {
+            return false;
+        }
+        bucketFullNsBySession.put(session, bucketFullNs);
+        return true;
+    }
+}

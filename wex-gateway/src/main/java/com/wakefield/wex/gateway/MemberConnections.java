@@ -1,0 +1,78 @@
+package com.wakefield.wex.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The authenticated connections of a gateway. It bounds their number per account, and their memory in total. */
+final class MemberConnections {
+    static final int MAX_COUNT_PER_ACCOUNT = 4;
+
+    private static final long MEMORY_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
+    private static final long TRIM_INTERVAL_NS = SECONDS.toNanos(30);
+
+    private final long maxTotalBufferedBytes;
+    private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
+    private final List<MemberConnection> connections = new ArrayList<>();
+
+    MemberConnections(EventLoop loop, long maxTotalBufferedBytes) {
+        this.maxTotalBufferedBytes = maxTotalBufferedBytes;
+        loop.createTimer(this::enforceMemoryLimit).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
+        loop.createTimer(() -> connections.forEach(MemberConnection::trimBuffers))
+                .scheduleRepeating(TRIM_INTERVAL_NS);
+    }
+
+    /** Always admits {@code added}: the older connections of its account may be those of a host that has failed. */
+    void add(MemberConnection added) {
+        List<MemberConnection> accountConnections = getAccountConnections(added);
+        if (accountConnections.size() == MAX_COUNT_PER_ACCOUNT) {
+            MemberConnection evicted = accountConnections.stream()
+                    .filter(connection -> !connection.hasLogin())
+                    .findFirst()
+                    .orElse(accountConnections.get(0));
+            evict(evicted, "this account has more than " + MAX_COUNT_PER_ACCOUNT + " connections to this gateway");
+        }
+        accountConnections.add(added);
+        connections.add(added);
+    }
+
+    void remove(MemberConnection connection) {
+        if (getAccountConnections(connection).remove(connection)) {
+            connections.remove(connection);
+        }
+    }
+
+    private List<MemberConnection> getAccountConnections(MemberConnection connection) {
+        return connectionsBySession.computeIfAbsent(connection.getAccount().session(), session -> new ArrayList<>());
+    }
+
+    private void enforceMemoryLimit() {
+        long totalBytes = connections.stream()
+                .mapToLong(MemberConnection::getBufferedBytes)
+                .sum();
+        while (totalBytes > maxTotalBufferedBytes && !connections.isEmpty()) {
+            MemberConnection largest =
+                    Collections.max(connections, Comparator.comparingLong(MemberConnection::getBufferedBytes));
+            long bufferedBytes = largest.getBufferedBytes();
+            totalBytes -= bufferedBytes;
+            evict(
+                    largest,
+                    "this gateway buffers more than " + maxTotalBufferedBytes
+                            + " bytes, and this connection has the most: " + bufferedBytes
+                            + " bytes of unread reports and held requests");
+        }
+    }
+
+    private void evict(MemberConnection connection, String cause) {
+        remove(connection);
+        connection.getConnection().disconnect(DisconnectReason.LIMIT_EXCEEDED, cause);
+    }
+}
