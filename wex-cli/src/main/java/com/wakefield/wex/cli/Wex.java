@@ -2,11 +2,14 @@ package com.wakefield.wex.cli;
 
 import com.wakefield.wex.cli.book.BookCommand;
 import com.wakefield.wex.cli.check.CheckCommand;
+import com.wakefield.wex.cli.chaos.ChaosCommand;
+import com.wakefield.wex.cli.chaos.DemoCommand;
 import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
 import com.wakefield.wex.cli.history.HistoryCommand;
 import com.wakefield.wex.cli.load.LoadCommand;
 import com.wakefield.wex.cli.load.SummaryCommand;
+import com.wakefield.wex.cli.order.OrderCommand;
 import com.wakefield.wex.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
@@ -22,9 +25,12 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             BookCommand.class,
+            OrderCommand.class,
+            ChaosCommand.class,
             LoadCommand.class,
             SummaryCommand.class,
             WorkloadCommand.class,

@@ -84,8 +84,12 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         return getDataRoot().resolve(node.name());
     }
 
+    public Path getLogDirectory() {
+        return path.resolve("logs");
+    }
+
     public Path getLogFile(NodeConfig node) {
-        return path.resolve("logs").resolve(node.name() + ".log");
+        return getLogDirectory().resolve(node.name() + ".log");
     }
 
     public Path getPidFile(NodeConfig node) {

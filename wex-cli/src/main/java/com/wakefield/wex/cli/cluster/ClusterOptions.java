@@ -80,22 +80,22 @@ public final class ClusterOptions {
             description = "A setting of the cluster file, such as sync_before_ack=true.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
-    /** Writes the files of a cluster that runs on this machine. {@code defaultCounts} fills in omitted options. */
-    public ClusterDirectory createLocalCluster(Path path, NodeCounts defaultCounts) {
-        NodeCounts counts = getCounts(defaultCounts);
+    /** Writes the files of a cluster that runs on this machine. {@code --set} overrides {@code defaultSettings}. */
+    public ClusterDirectory createLocalCluster(Path path, ClusterSettings defaultSettings) {
+        NodeCounts counts = getCounts(NodeCounts.forCores(Runtime.getRuntime().availableProcessors()));
         List<String> hosts = List.of(LoopbackPorts.HOST);
         int portCount = listPorts(NodePlanner.planNodes(counts, hosts, requireNonNullElse(basePort, 1)))
                 .size();
         int firstPort = basePort == null ? LoopbackPorts.findFreeRange(portCount) : basePort;
         LoopbackPorts.requireFreeRange(firstPort, portCount);
-        return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort));
+        return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), defaultSettings);
     }
 
     /** Writes the files of a cluster that runs on {@code hosts}. */
     ClusterDirectory createDistributedCluster(Path path, List<String> hosts) {
         NodeCounts counts = getCounts(NodeCounts.forHosts(hosts.size()));
         int firstPort = requireNonNullElse(basePort, LoopbackPorts.FIRST_PORT);
-        return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort));
+        return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), ClusterSettings.DEFAULTS);
     }
 
     /** Refuses an option that differs from the existing cluster, instead of ignoring it. */
@@ -118,11 +118,11 @@ public final class ClusterOptions {
         }
     }
 
-    private ClusterDirectory createCluster(Path path, List<NodeConfig> nodes) {
+    private ClusterDirectory createCluster(Path path, List<NodeConfig> nodes, ClusterSettings defaultSettings) {
         ClusterFile clusterFile = new ClusterFile(
                 Integer.parseInt(LocalDate.now(EXCHANGE_ZONE).format(BASIC_ISO_DATE)),
                 requireNonNullElse(getDataRoot(), ClusterFile.DEFAULT_DATA_ROOT),
-                applySettings(ClusterSettings.DEFAULTS),
+                applySettings(defaultSettings),
                 nodes);
         List<Listing> listings =
                 symbolsFile == null ? Listings.generate(Listings.DEFAULT_COUNT) : SymbolsFile.read(symbolsFile);

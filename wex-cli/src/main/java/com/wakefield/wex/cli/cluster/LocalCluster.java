@@ -4,18 +4,21 @@ import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.transport.Node;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Starts the nodes of a cluster on this machine, and controls the processes that it started. Thread-safe. */
 public final class LocalCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
     /** Creates a node's process. */
     public interface NodeStarter {
@@ -37,39 +40,49 @@ public final class LocalCluster {
      *
      * @throws IllegalStateException at the timeout, or if a node exits
      */
-    public void startNodes(Duration timeout, Consumer<String> progress) throws IOException, InterruptedException {
-        long startNs = System.nanoTime();
-        Duration nextProgressTime = PROGRESS_INTERVAL;
-        for (List<NodeStatus> pending = findPendingNodes(); !pending.isEmpty(); pending = findPendingNodes()) {
-            requireNoExit();
-            // Repeated because a node that was killed a moment ago looks alive until the kernel has removed it.
-            int startedCount = startMissingNodes(pending);
+    public void startNodes(Duration timeout, Consumer<String> progress) throws InterruptedException {
+        // Starting is part of every poll, because a node killed a moment ago looks alive until the kernel has removed
+        // it.
+        pollStatuses(directory.getNodes(), timeout, progress, statuses -> {
+            int startedCount = startMissingNodes(statuses);
             if (startedCount > 0) {
-                progress.accept("starting " + startedCount + " of "
-                        + directory.getNodes().size() + " nodes in " + directory.path());
+                progress.accept(
+                        "starting " + startedCount + " of " + statuses.size() + " nodes in " + directory.path());
             }
-            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
-            if (elapsed.compareTo(timeout) > 0) {
-                throw new IllegalStateException(
-                        "not ready after " + timeout.toSeconds() + " s: " + describeNodes(pending) + "; see "
-                                + directory.getLogFile(pending.get(0).node()));
-            }
-            if (elapsed.compareTo(nextProgressTime) > 0) {
-                progress.accept("waiting for " + describeNodes(pending));
-                nextProgressTime = elapsed.plus(PROGRESS_INTERVAL);
-            }
-            Thread.sleep(POLL_INTERVAL.toMillis());
-        }
+            return statuses.stream().allMatch(NodeStatus::ready);
+        });
+    }
+
+    public void waitUntilReady(List<NodeConfig> nodes, Duration timeout) throws InterruptedException {
+        pollStatuses(
+                nodes, timeout, message -> {}, statuses -> statuses.stream().allMatch(NodeStatus::ready));
+    }
+
+    /** Waits until exactly one replica of {@code partition} is the primary, and returns it. */
+    public NodeConfig waitForPrimary(int partition, Duration timeout) throws InterruptedException {
+        List<NodeConfig> nodes = directory.getNodes().stream()
+                .filter(node -> node.partition() == partition)
+                .toList();
+        List<NodeStatus> lastStatuses = pollStatuses(
+                nodes,
+                timeout,
+                message -> {},
+                statuses -> findPrimaries(statuses).size() == 1);
+        return findPrimaries(lastStatuses).get(0);
     }
 
     /** Starts {@code node} without waiting until it is ready. */
-    public synchronized NodeProcess startNode(NodeConfig node) throws IOException {
+    public synchronized NodeProcess startNode(NodeConfig node) {
         if (stopped) {
             throw new IllegalStateException("cannot start " + node.name() + ": the cluster has been stopped");
         }
-        NodeProcess child = starter.startNode(node);
-        children.put(node, child);
-        return child;
+        try {
+            NodeProcess child = starter.startNode(node);
+            children.put(node, child);
+            return child;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot start " + node.name() + ": " + e, e);
+        }
     }
 
     /** Sends SIGKILL to all of {@code nodes} at once, and waits until they have ended. */
@@ -79,10 +92,10 @@ public final class LocalCluster {
         nodes.forEach(children::remove);
     }
 
-    public synchronized ProcessHandle getProcess(NodeConfig node) {
-        return Objects.requireNonNull(children.get(node), () -> "node " + node.name() + " is not running")
-                .getProcess()
-                .toHandle();
+    /** Sends SIGSTOP or SIGCONT to {@code nodes}, in their order, and waits until it has taken effect. */
+    public void setPaused(List<NodeConfig> nodes, boolean paused) throws IOException, InterruptedException {
+        requireNoExit();
+        Processes.setPaused(nodes.stream().map(this::getProcess).toList(), paused);
     }
 
     /** Throws an IllegalStateException with the cause if a node has exited without {@link #killNodes}. */
@@ -105,7 +118,7 @@ public final class LocalCluster {
         return children.size() == directory.getNodes().size();
     }
 
-    private synchronized int startMissingNodes(List<NodeStatus> statuses) throws IOException {
+    private synchronized int startMissingNodes(List<NodeStatus> statuses) {
         int previousCount = children.size();
         for (NodeStatus status : statuses) {
             if (status.pid().isEmpty() && !children.containsKey(status.node())) {
@@ -115,14 +128,46 @@ public final class LocalCluster {
         return children.size() - previousCount;
     }
 
-    private List<NodeStatus> findPendingNodes() {
-        return StatusReader.readStatuses(directory).stream()
-                .filter(status -> !status.ready())
+    private synchronized ProcessHandle getProcess(NodeConfig node) {
+        NodeProcess child = Objects.requireNonNull(children.get(node), () -> "node " + node.name() + " is not running");
+        return child.getProcess().toHandle();
+    }
+
+    /** Returns the first statuses of {@code nodes} that meet {@code condition}. */
+    private List<NodeStatus> pollStatuses(
+            List<NodeConfig> nodes, Duration timeout, Consumer<String> progress, Predicate<List<NodeStatus>> condition)
+            throws InterruptedException {
+        long startNs = System.nanoTime();
+        Duration nextProgressTime = PROGRESS_INTERVAL;
+        while (true) {
+            List<NodeStatus> statuses = StatusReader.readStatuses(directory, nodes);
+            if (condition.test(statuses)) {
+                return statuses;
+            }
+            requireNoExit();
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
+            if (elapsed.compareTo(timeout) > 0) {
+                throw new IllegalStateException("not ready after " + timeout.toSeconds() + " s: "
+                        + describeUnreadyNodes(statuses) + "; see " + directory.getLogDirectory());
+            }
+            if (elapsed.compareTo(nextProgressTime) > 0) {
+                progress.accept("waiting for " + describeUnreadyNodes(statuses));
+                nextProgressTime = elapsed.plus(PROGRESS_INTERVAL);
+            }
+            Thread.sleep(POLL_INTERVAL.toMillis());
+        }
+    }
+
+    private static List<NodeConfig> findPrimaries(List<NodeStatus> statuses) {
+        return statuses.stream()
+                .filter(status -> status.role() == Node.Role.PRIMARY)
+                .map(NodeStatus::node)
                 .toList();
     }
 
-    private static String describeNodes(List<NodeStatus> statuses) {
+    private static String describeUnreadyNodes(List<NodeStatus> statuses) {
         return statuses.stream()
+                .filter(status -> !status.ready())
                 .map(status -> status.node().name() + " (" + status.formatRole() + ")")
                 .collect(joining(", "));
     }

@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param role null if the node does not answer
  * @param pid also present for a local process that does not answer, because it is starting or paused
  */
-public record NodeStatus(
-        NodeConfig node, Node.@Nullable Role role, boolean ready, OptionalLong pid, String dataDirectory) {
-    public String formatRole() {
+record NodeStatus(NodeConfig node, Node.@Nullable Role role, boolean ready, OptionalLong pid, String dataDirectory) {
+    String formatRole() {
         return role == null ? "down" : EnumNames.format(role);
     }
 }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Inspects and ends processes of this machine. */
 final class Processes {
@@ -36,9 +38,32 @@ final class Processes {
         }
     }
 
+    /** Sends SIGSTOP and waits until every thread has stopped, or sends SIGCONT. Java has no API for these signals. */
+    static void setPaused(List<ProcessHandle> processes, boolean paused) throws IOException, InterruptedException {
+        String pids = processes.stream().map(process -> " " + process.pid()).collect(Collectors.joining());
+        String command = (paused ? "kill -STOP" : "kill -CONT") + pids;
+        if (!processes.isEmpty()
+                && new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+            throw new IOException("'" + command + "' failed");
+        }
+        for (ProcessHandle process : processes) {
+            while (paused && isRunning(process) && !areAllThreadsPaused(process.pid())) {
+                LockSupport.parkNanos(POLL_INTERVAL_NS);
+            }
+        }
+    }
+
     /** Returns whether a signal such as SIGSTOP has stopped the process {@code pid}. */
     static boolean isPaused(long pid) {
         return readKernelStatus(pid).contains("\nState:\tT");
+    }
+
+    /** A thread in the middle of a write to disk stops only when that has finished. */
+    private static boolean areAllThreadsPaused(long pid) throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+            return threads.allMatch(
+                    thread -> isPaused(Long.parseLong(thread.getFileName().toString())));
+        }
     }
 
     /** Returns the processes that still run at the timeout. */

@@ -1,7 +1,7 @@
 package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.ClusterSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -59,8 +59,7 @@ final class StartCommand implements Callable<Integer> {
 
     private ClusterDirectory openOrCreateDirectory() {
         if (!ClusterDirectory.exists(directoryOption.getPath())) {
-            NodeCounts defaultCounts = NodeCounts.forCores(Runtime.getRuntime().availableProcessors());
-            return clusterOptions.createLocalCluster(directoryOption.getPath(), defaultCounts);
+            return clusterOptions.createLocalCluster(directoryOption.getPath(), ClusterSettings.DEFAULTS);
         }
         ClusterDirectory directory = directoryOption.openDirectory();
         clusterOptions.requireConsistentWith(directory);

@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -35,7 +36,8 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<NodeStatus> statuses = StatusReader.readStatuses(directoryOption.openDirectory());
+        ClusterDirectory directory = directoryOption.openDirectory();
+        List<NodeStatus> statuses = StatusReader.readStatuses(directory, directory.getNodes());
         PrintWriter output = spec.commandLine().getOut();
         if (json) {
             List<Map<String, Object>> nodes =

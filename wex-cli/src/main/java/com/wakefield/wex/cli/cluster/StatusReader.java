@@ -20,17 +20,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Asks all nodes for their health in parallel, so that unresponsive ones cost one timeout together. */
-public final class StatusReader {
+final class StatusReader {
     private static final int TIMEOUT_MS = 2_000;
     private static final int MAX_RESPONSE_BYTES = 65_536;
 
     private StatusReader() {}
 
-    /** Returns the status of every node, in the order of the cluster file. */
-    public static List<NodeStatus> readStatuses(ClusterDirectory directory) {
+    /** Returns the status of each of {@code nodes}, in their order. */
+    static List<NodeStatus> readStatuses(ClusterDirectory directory, List<NodeConfig> nodes) {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
-            List<CompletableFuture<NodeStatus>> futures = directory.getNodes().stream()
+            List<CompletableFuture<NodeStatus>> futures = nodes.stream()
                     .map(node -> CompletableFuture.supplyAsync(() -> readStatus(directory, node), executor))
                     .toList();
             return futures.stream().map(CompletableFuture::join).toList();

@@ -78,6 +78,11 @@ public final class LoadRun implements AutoCloseable {
         TimeUnit.NANOSECONDS.sleep(traffic.getPeak().startNs() - getElapsedNs());
     }
 
+    /** Returns the time until the rate drops from its peak, or zero if it has. */
+    public Duration getTimeUntilPeakEnd() {
+        return Duration.ofNanos(Math.max(0, traffic.getPeak().endNs() - getElapsedNs()));
+    }
+
     /** Waits until the run has ended and its files are complete. */
     public LoadSummary awaitSummary() {
         BackgroundTask.awaitAll(tasks);

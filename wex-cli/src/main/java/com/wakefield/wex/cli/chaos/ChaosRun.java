@@ -1,0 +1,90 @@
+package com.wakefield.wex.cli.chaos;
+
+import com.wakefield.wex.checker.CheckResult;
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.cli.load.LoadRun;
+import com.wakefield.wex.cli.load.LoadSummary;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.TextFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+
+/** One run of a campaign: a new cluster, load, a scenario's faults, and the check. */
+record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter output, PrintWriter progress) {
+    /** Returns the injected faults, or throws if the run failed. */
+    List<Fault> execute() throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(seed);
+        ClusterSettings settings =
+                scenario == Scenario.RANDOM ? RandomFaults.chooseSettings(random) : ClusterSettings.DEFAULTS;
+        try (Trial trial = options.createTrial("wex-chaos-" + seed + "-", settings)) {
+            progress.println(describeRun() + " with "
+                    + trial.getDirectory().clusterFile().settings());
+            try {
+                return runTrial(trial, random);
+            } catch (IOException | RuntimeException e) {
+                trial.keepFiles(progress);
+                throw new IllegalStateException(describeRun() + " failed: " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private List<Fault> runTrial(Trial trial, SplittableRandom random) throws IOException, InterruptedException {
+        if (scenario == Scenario.RANDOM) {
+            trial.routeLinksThroughProxy();
+        }
+        trial.getCluster().startNodes(Trial.READY_TIMEOUT, progress::println);
+        FaultInjector injector = new FaultInjector(trial, progress);
+        LoadRun load = trial.startSurge(
+                progress,
+                "--rate=" + options.rate,
+                "--seconds=" + options.seconds,
+                "--seed=" + seed,
+                "--timeout=" + Trial.READY_TIMEOUT.toSeconds(),
+                "--hot-symbol-rate=" + scenario.getHotSymbolRate(options.rate),
+                "--subscriber-groups=" + writeSubscriberGroups(trial));
+        scenario.injectFaults(injector, load, random);
+        injector.waitUntilReady(trial.getDirectory().getNodes());
+        boolean recoveredAtPeak = !load.getTimeUntilPeakEnd().isZero();
+        LoadSummary summary = load.awaitSummary();
+
+        // The feeds' deadline starts when load eases. It presumes that their nodes are running by then.
+        CheckResult result = trial.stopAndCheck();
+        if (result.violations().stream()
+                .anyMatch(found -> recoveredAtPeak || found.promise() != Promise.FEED_CATCH_UP)) {
+            output.println(result);
+            throw new IllegalStateException("the check found violations");
+        }
+        if (summary.maxAckGapMs() > scenario.getMaxAckGapMs()) {
+            throw new IllegalStateException("a partition acknowledged nothing for " + summary.maxAckGapMs() + " ms");
+        }
+        output.printf(
+                Locale.ROOT,
+                "%s: %d faults, %,d requests, %,d busy, %,d fills, longest gap %.0f ms: clean%s%n",
+                describeRun(),
+                injector.getFaults().size(),
+                summary.sent(),
+                summary.busy(),
+                summary.fills(),
+                summary.maxAckGapMs(),
+                recoveredAtPeak ? "" : " (feed catch-up not judged: nodes were still recovering when load eased)");
+        return injector.getFaults();
+    }
+
+    /** No subscriber stalls, because the deadline that starts when it resumes could fall into an outage. */
+    private Path writeSubscriberGroups(Trial trial) {
+        int groupSize = Math.max(1, options.getSubscriberCount(scenario.getSubscriberMultiplier()) / 2);
+        Path file = trial.getPath().resolve("subscribers.csv");
+        TextFiles.write(
+                file, "group,count,read_bytes_per_second\nhealthy," + groupSize + ",\nslow," + groupSize + ",5000\n");
+        return file;
+    }
+
+    private String describeRun() {
+        return EnumNames.format(scenario) + ", seed " + seed;
+    }
+}

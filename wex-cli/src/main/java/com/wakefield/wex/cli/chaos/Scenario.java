@@ -1,0 +1,126 @@
+package com.wakefield.wex.cli.chaos;
+
+import com.wakefield.wex.cli.load.LoadRun;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The fault sequences of {@code wex chaos}. */
+enum Scenario {
+    RANDOM {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random) throws InterruptedException {
+            RandomFaults.injectFaults(injector, load, random);
+        }
+    },
+
+    /** A surprise hot symbol; each primary dies while one of its backups is far behind. */
+    HOT_SYMBOL_FAILOVER {
+        @Override
+        long getHotSymbolRate(long peakRate) {
+            return Math.min(HOT_SYMBOL_RATE, peakRate / 2);
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> primaries = injector.findPrimaries();
+            List<NodeConfig> laggingBackups = new ArrayList<>();
+            for (NodeConfig primary : primaries) {
+                List<NodeConfig> backups = new ArrayList<>(injector.getConfig().getReplicas(primary.partition()));
+                backups.remove(primary);
+                laggingBackups.add(backups.get(random.nextInt(backups.size())));
+            }
+            injector.pauseNodes(laggingBackups);
+            Thread.sleep(BACKUP_LAG_MS);
+            injector.killNodes(primaries);
+            injector.resumeNodes(laggingBackups);
+            injector.restartNodes(primaries);
+        }
+    },
+
+    /** Many slow subscribers; all relays and then all publishers stop reading. Orders must still be acknowledged. */
+    LAGGING_SUBSCRIBERS {
+        @Override
+        int getSubscriberMultiplier() {
+            return 20;
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            load.waitUntilPeak();
+            long pauseMs = load.getTimeUntilPeakEnd().toMillis() / 3;
+            for (NodeKind kind : List.of(NodeKind.RELAY, NodeKind.PUBLISHER)) {
+                injector.pauseNodes(injector.getConfig().getNodes(kind));
+                Thread.sleep(pauseMs);
+                injector.resumeNodes(injector.getConfig().getNodes(kind));
+            }
+        }
+
+        @Override
+        double getMaxAckGapMs() {
+            return 1_000;
+        }
+    },
+
+    /** Requests pile up unanswered at frozen primaries, which then die with all gateways but one, so members retry. */
+    RETRY_STORM {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> victims = new ArrayList<>(injector.getConfig().getNodes(NodeKind.GATEWAY));
+            victims.remove(random.nextInt(victims.size()));
+            // Gateways freeze first, so that some requests are journaled but their answers never reach a member.
+            victims.addAll(injector.findPrimaries());
+            injector.pauseNodes(victims);
+            Thread.sleep(RETRY_BACKLOG_MS);
+            injector.killNodes(victims);
+            injector.restartNodes(victims);
+        }
+    },
+
+    /** kill -9 of all three replicas of a partition at once. */
+    REPLICA_SET_KILL {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            int partition = random.nextInt(injector.getConfig().getPartitionCount());
+            injector.killNodes(injector.getConfig().getReplicas(partition));
+            injector.restartNodes(injector.getConfig().getReplicas(partition));
+        }
+    };
+
+    private static final long HOT_SYMBOL_RATE = 40_000;
+    private static final long BACKUP_LAG_MS = 2_000;
+    private static final long RETRY_BACKLOG_MS = 300;
+    private static final int MAX_START_DELAY_MS = 2_000;
+
+    /** Injects faults while {@code load} runs, and returns with every node running and every link restored. */
+    abstract void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+            throws IOException, InterruptedException;
+
+    long getHotSymbolRate(long peakRate) {
+        return 0;
+    }
+
+    int getSubscriberMultiplier() {
+        return 1;
+    }
+
+    /** Returns the longest time for which a partition may acknowledge nothing. */
+    double getMaxAckGapMs() {
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private static void waitForRandomTimeAtPeak(LoadRun load, SplittableRandom random) throws InterruptedException {
+        load.waitUntilPeak();
+        Thread.sleep(random.nextInt(MAX_START_DELAY_MS));
+    }
+}

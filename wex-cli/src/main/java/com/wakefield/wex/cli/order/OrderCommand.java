@@ -1,0 +1,94 @@
+package com.wakefield.wex.cli.order;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code wex order}. */
+@Command(
+        name = "order",
+        description = {
+            "Trades by hand, and prints the reports.",
+            "Each command logs in, which ends the session's other connection. New orders get the session's next ID."
+        })
+public final class OrderCommand {
+    private static final Side[] SIDES = {Side.BUY, Side.SELL};
+    private static final TimeInForce[] TIMES_IN_FORCE = {TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK};
+    private static final String ORDER_ID_HELP = "The ID with which the order was entered.";
+
+    @Command(name = "enter", description = "Enters an order.")
+    void enterOrder(
+            @Mixin SessionOption login,
+            @Parameters(paramLabel = "buy|sell") String sideText,
+            @Parameters(paramLabel = "QUANTITY") int quantity,
+            @Parameters(paramLabel = "SYMBOL") String symbolText,
+            @Parameters(paramLabel = "PRICE", description = "The limit in dollars, or 'market'.") String priceText,
+            @Option(
+                            names = "--time-in-force",
+                            paramLabel = "day|ioc|fok",
+                            description = "Default: day, or ioc for a market order.")
+                    @Nullable
+                    String timeInForceText) {
+        Side side = EnumNames.parse(sideText, SIDES);
+        long symbol = Symbols.encode(symbolText);
+        boolean market = priceText.equalsIgnoreCase("market");
+        TimeInForce timeInForce =
+                EnumNames.parse(requireNonNullElse(timeInForceText, market ? "ioc" : "day"), TIMES_IN_FORCE);
+        if (market) {
+            login.sendRequest((session, orderId) -> session.enterMarket(orderId, symbol, side, quantity, timeInForce));
+        } else {
+            int price = Prices.parse(priceText);
+            login.sendRequest((session, orderId) -> session.enter(orderId, symbol, side, quantity, price, timeInForce));
+        }
+    }
+
+    @Command(name = "replace", description = "Gives an order a new total quantity and price.")
+    void replaceOrder(
+            @Mixin SessionOption login,
+            @Parameters(paramLabel = "ORDER_ID", description = ORDER_ID_HELP) long firstOrderId,
+            @Parameters(paramLabel = "QUANTITY", description = "The new total, earlier fills included.") int quantity,
+            @Parameters(paramLabel = "SYMBOL") String symbolText,
+            @Parameters(paramLabel = "PRICE", description = "The limit in dollars.") String priceText) {
+        long symbol = Symbols.encode(symbolText);
+        int price = Prices.parse(priceText);
+        login.sendRequest((session, orderId) -> session.replace(orderId, firstOrderId, symbol, quantity, price));
+    }
+
+    @Command(name = "cancel", description = "Cancels an order, or a part of it.")
+    void cancelOrder(
+            @Mixin SessionOption login,
+            @Parameters(paramLabel = "ORDER_ID", description = ORDER_ID_HELP) long firstOrderId,
+            @Parameters(paramLabel = "SYMBOL") String symbolText,
+            @Option(
+                            names = "--reduce-to",
+                            paramLabel = "QUANTITY",
+                            description = "The total that remains, earlier fills included.")
+                    int quantity) {
+        long symbol = Symbols.encode(symbolText);
+        login.sendCancel(session -> session.reduce(firstOrderId, symbol, quantity));
+    }
+
+    @Command(name = "mass-cancel", description = "Cancels the session's orders in one symbol, or in all.")
+    void cancelAllOrders(
+            @Mixin SessionOption login,
+            @Parameters(paramLabel = "SYMBOL", arity = "0..1") @Nullable String symbolText) {
+        long symbol = symbolText == null ? Symbols.ALL : Symbols.encode(symbolText);
+        login.sendRequest((session, orderId) -> session.massCancel(orderId, symbol));
+    }
+
+    @Command(name = "reports", description = "Prints the day's reports of a trading session or a drop copy.")
+    void printReports(
+            @Mixin SessionOption login,
+            @Option(names = "--follow", description = "Keeps printing new reports until interrupted.") boolean follow) {
+        login.replayReports(follow);
+    }
+}

@@ -1,0 +1,49 @@
+package com.wakefield.wex.cli.order;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import java.io.PrintWriter;
+
+/** Prints a report as one line: its type, then {@code key=value} for each field that applies. */
+final class ReportPrinter {
+    private final PrintWriter output;
+
+    ReportPrinter(PrintWriter output) {
+        this.output = output;
+    }
+
+    void printReport(ReportDecoder report) {
+        boolean isBookEvent = report.symbolSequence() != 0;
+        output.print(EnumNames.format(report.reportType()) + " session=" + report.session());
+        printField(report.orderId() != 0, "order_id", report.orderId());
+        printField(
+                report.firstOrderId() != 0 && report.firstOrderId() != report.orderId(),
+                "first_order_id",
+                report.firstOrderId());
+        printField(report.symbol() != Symbols.ALL, "symbol", Symbols.decode(report.symbol()));
+        printField(report.side() != Side.NONE, "side", EnumNames.format(report.side()));
+        printField(report.quantity() != 0, "quantity", report.quantity());
+        printField(report.price() != 0, "price", Prices.format(report.price()));
+        printField(isBookEvent, "leaves_quantity", report.leavesQuantity());
+        printField(isBookEvent, "symbol_sequence", report.symbolSequence());
+        printField(report.matchId() != 0, "match_id", report.matchId());
+        printField(report.reportType() == ReportType.MASS_CANCELED, "partition", report.partition());
+        printField(report.reason() != Reason.NONE, "reason", EnumNames.format(report.reason()));
+        output.println();
+    }
+
+    boolean isOutputClosed() {
+        return output.checkError();
+    }
+
+    private void printField(boolean applies, String key, Object value) {
+        if (applies) {
+            output.print(" " + key + "=" + value);
+        }
+    }
+}
