@@ -1,9 +1,9 @@
 package com.wakefield.wex.cli;
 
 import com.wakefield.wex.cli.book.BookCommand;
-import com.wakefield.wex.cli.check.CheckCommand;
 import com.wakefield.wex.cli.chaos.ChaosCommand;
 import com.wakefield.wex.cli.chaos.DemoCommand;
+import com.wakefield.wex.cli.check.CheckCommand;
 import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
 import com.wakefield.wex.cli.history.HistoryCommand;
@@ -30,12 +30,12 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             BookCommand.class,
             OrderCommand.class,
-            ChaosCommand.class,
             LoadCommand.class,
             SummaryCommand.class,
             WorkloadCommand.class,
             CheckCommand.class,
             HistoryCommand.class,
+            ChaosCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Wex {

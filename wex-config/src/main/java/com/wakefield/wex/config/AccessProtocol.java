@@ -7,5 +7,10 @@ public enum AccessProtocol {
     DROP_COPY,
     FIX_DROP_COPY,
     ITCH,
-    FEED
+    FEED;
+
+    /** Returns whether an account of this protocol is a session that enters orders. */
+    public boolean isTrading() {
+        return this == NATIVE || this == FIX;
+    }
 }

@@ -78,11 +78,14 @@ final class LinkProxy implements AutoCloseable {
 
     /** Blocks or passes what {@code node} receives and what it sends. */
     void setBlocked(NodeConfig node, boolean inbound, boolean outbound) {
-        CompletableFuture.runAsync(() -> {
-            setMembership(blockedReceivers, node.name(), inbound);
-            setMembership(blockedSenders, node.name(), outbound);
-            pipes.forEach(Pipe::updateInterest);
-        }, loop::execute).join();
+        CompletableFuture.runAsync(
+                        () -> {
+                            setMembership(blockedReceivers, node.name(), inbound);
+                            setMembership(blockedSenders, node.name(), outbound);
+                            pipes.forEach(Pipe::updateInterest);
+                        },
+                        loop::execute)
+                .join();
     }
 
     void closeConnections(NodeConfig node) {

@@ -49,9 +49,13 @@ final class RandomFaults implements Callable<Void> {
         this.random = random;
     }
 
+    static <T> T chooseElement(List<T> elements, SplittableRandom random) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
     /** Returns a random mode of the cluster, with snapshots frequent enough to matter in a short run. */
     static ClusterSettings chooseSettings(SplittableRandom random) {
-        ReplyPolicy replyPolicy = ReplyPolicy.values()[random.nextInt(ReplyPolicy.values().length)];
+        ReplyPolicy replyPolicy = chooseElement(List.of(ReplyPolicy.values()), random);
         ClusterSettings settings =
                 SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reply_policy", replyPolicy.name());
         settings = SettingsTable.replaceValue(settings, "sync_before_ack", Boolean.toString(random.nextBoolean()));
@@ -99,8 +103,8 @@ final class RandomFaults implements Callable<Void> {
 
     /** Injects a fault and ends it, but does not wait for the node to recover. */
     private void injectFault(List<Fault.Type> types) throws IOException, InterruptedException {
-        Fault.Type type = types.get(random.nextInt(types.size()));
-        NodeConfig node = group.get(random.nextInt(group.size()));
+        Fault.Type type = chooseElement(types, random);
+        NodeConfig node = chooseElement(group, random);
         // Log-uniform durations fall on both sides of every timeout.
         long durationMs =
                 Math.round(MIN_DURATION_MS * Math.pow(MAX_DURATION_MS / MIN_DURATION_MS, random.nextDouble()));

@@ -33,7 +33,7 @@ enum Scenario {
             for (NodeConfig primary : primaries) {
                 List<NodeConfig> backups = new ArrayList<>(injector.getConfig().getReplicas(primary.partition()));
                 backups.remove(primary);
-                laggingBackups.add(backups.get(random.nextInt(backups.size())));
+                laggingBackups.add(RandomFaults.chooseElement(backups, random));
             }
             injector.pauseNodes(laggingBackups);
             Thread.sleep(BACKUP_LAG_MS);

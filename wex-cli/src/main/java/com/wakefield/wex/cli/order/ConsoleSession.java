@@ -2,10 +2,10 @@ package com.wakefield.wex.cli.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
@@ -114,6 +114,15 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     public void close() {
         session.close();
         loop.close();
+    }
+
+    private static long countReportedSessions(ClusterConfig config, Account account) {
+        if (account.protocol() != AccessProtocol.DROP_COPY) {
+            return 1;
+        }
+        return config.accounts().stream()
+                .filter(other -> other.protocol().isTrading() && other.member().equals(account.member()))
+                .count();
     }
 
     private void waitUntil(BooleanSupplier condition, String failure) {

@@ -1,0 +1,23 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChaosIT extends SystemTestBase {
+    private static final String CHAOS = "chaos --work-dir work --seed 1 --rate 4000 --subscribers 20 " + SMALL_CLUSTER;
+
+    @Test
+    void shouldKeepEveryPromiseUnderRandomFaults() {
+        assertThat(runWex(CHAOS + " --seconds 25 --faults 10")).containsPattern("Result: clean; \\d\\d+ faults");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hot-symbol-failover", "lagging-subscribers", "retry-storm", "replica-set-kill"})
+    void shouldKeepEveryPromiseInANamedScenario(String scenario) {
+        assertThat(runWex(CHAOS + " --seconds 10 --scenario " + scenario))
+                .containsPattern("Result: clean; [1-9] faults");
+    }
+}

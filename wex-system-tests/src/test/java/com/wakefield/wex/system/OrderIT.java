@@ -1,0 +1,35 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.TextFiles;
+import org.junit.jupiter.api.Test;
+
+class OrderIT extends SystemTestBase {
+    @Test
+    void shouldTradeByHandAndCopyTheReportsToTheDropCopy() {
+        TextFiles.write(workingDirectory.resolve("symbols.csv"), "symbol,reference_price\nBRK.B,400\nACME,10\n");
+        runWex("cluster start --dir D --symbols symbols.csv --partitions 2 --gateways 1 --publishers 0 --relays 0");
+
+        assertThat(runWex("order enter --dir D buy 100 BRK.B 400.25"))
+                .isEqualTo("accepted session=1 order_id=1 symbol=BRK.B side=buy quantity=100 price=400.25"
+                        + " leaves_quantity=100 symbol_sequence=1\n");
+        assertThat(runWex("order enter --dir D --session 2 sell 30 BRK.B market"))
+                .contains("filled session=2 order_id=1 symbol=BRK.B side=sell quantity=30 price=400.25");
+        assertThat(runWex("order replace --dir D 1 80 BRK.B 399"))
+                .startsWith("replaced session=1 order_id=2 first_order_id=1 ")
+                .contains("price=399.00 leaves_quantity=50");
+        assertThat(runWex("order cancel --dir D 1 BRK.B --reduce-to 40")).contains("leaves_quantity=10");
+        assertThat(runWex("order enter --dir D sell 5 ACME 10")).contains("order_id=3");
+        assertThat(runWex("order mass-cancel --dir D").lines().map(line -> line.substring(0, line.indexOf(' '))))
+                .containsExactlyInAnyOrder("canceled", "canceled", "mass-canceled", "mass-canceled");
+        startWex("order cancel --dir D 1 BRK.B").expectFailure("the exchange answered not-open");
+        startWex("order enter --dir D buy 1 NOSUCH 1").expectFailure("rejected: unknown-symbol");
+        startWex("order enter --dir D --session drop-copy-1 buy 1 ACME 1").expectFailure("rejected: read-only-session");
+
+        assertThat(runWex("order reports --dir D --session drop-copy-1").lines())
+                .hasSize(10)
+                .containsExactlyInAnyOrderElementsOf(
+                        runWex("order reports --dir D").lines().toList());
+    }
+}

@@ -1,0 +1,73 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.config.TextFiles;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.List;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecoveryIT extends SystemTestBase {
+    @BeforeEach
+    void startCluster() {
+        runWex("cluster start --dir D --partitions 1 --gateways 2 --publishers 0 --relays 0 --sessions 20");
+    }
+
+    @Test
+    void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() {
+        WexProcess load = startWex("load --dir D --output O --profile steady --rate 4000 --seconds 12 --no-warm-up");
+        load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
+
+        killNodes(findNodes(hasField("role", "primary").or(hasField("name", "gateway-0"))));
+        List<JsonNode> survivorPids = findPids();
+        runWex("cluster start --dir D");
+        load.expectSuccess();
+
+        assertThat(survivorPids).hasSize(3);
+        assertThat(findPids()).hasSize(5).containsAll(survivorPids);
+        JsonNode summary = parseJson(TextFiles.read(workingDirectory.resolve("O/summary.json")));
+        assertThat(summary.get("fills").asLong()).isPositive();
+        assertThat(summary.get("unanswered").asLong()).isZero();
+        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+    }
+
+    @Test
+    void shouldKeepOrdersThroughAStopAndThroughAKillOfAllReplicas() {
+        runWex("order enter --dir D buy 100 ACME 10.00");
+        runWex("cluster stop --dir D");
+        assertThat(findNodes(hasField("role", "down"))).hasSize(5);
+        runWex("cluster start --dir D");
+        runWex("order enter --dir D buy 200 ACME 9.00");
+
+        killNodes(findNodes(hasField("kind", "replica")));
+        runWex("cluster start --dir D");
+
+        assertThat(runWex("order enter --dir D --session 2 sell 300 ACME 9.00")).startsWith("accepted");
+        assertThat(runWex("order reports --dir D --session 2"))
+                .containsPattern("filled .* quantity=100 price=10.00 .*\nfilled .* quantity=200 price=9.00 ");
+    }
+
+    @Test
+    void shouldKeepOrdersAndReportsWhenEveryDiskIsWipedInTurn() {
+        String acceptance = runWex("order enter --dir D buy 100 ACME 10.00");
+
+        for (JsonNode replica : findNodes(hasField("kind", "replica"))) {
+            killNodes(List.of(replica));
+            IoUtil.delete(new File(replica.get("data_dir").asText()), false);
+            runWex("cluster start --dir D");
+        }
+
+        assertThat(runWex("order reports --dir D")).isEqualTo(acceptance);
+        assertThat(runWex("order cancel --dir D 1 ACME")).startsWith("canceled session=1 order_id=1 ");
+    }
+
+    private List<JsonNode> findPids() {
+        return findNodes(node -> node.has("pid")).stream()
+                .map(node -> node.get("pid"))
+                .toList();
+    }
+}
