@@ -13,12 +13,14 @@ final class Matcher {
     private final MarketState state;
     private final RecordPool orders;
     private final ReportWriter reports;
+    private final SweepPrefetcher sweepPrefetcher;
     private @Nullable BookListener bookListener;
 
     Matcher(MarketState state, ReportWriter reports) {
         this.state = state;
         this.orders = state.orders;
         this.reports = reports;
+        sweepPrefetcher = new SweepPrefetcher(state);
     }
 
     void setBookListener(@Nullable BookListener bookListener) {
@@ -159,7 +161,9 @@ final class Matcher {
     }
 
     private void matchOrder(Session session, OrderBook book, long incoming, BookSide oppositeSide, int limitPrice) {
+        int tradeCount = 0;
         while (oppositeSide.isCrossedBy(limitPrice) && Order.getOpenQuantity(incoming) > 0) {
+            sweepPrefetcher.prefetchLevels(oppositeSide, tradeCount++);
             executeTrade(session, book, incoming, oppositeSide);
         }
     }

@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,13 @@ import org.jspecify.annotations.Nullable;
  * be discarded.
  */
 public final class MatchingEngine implements InputHandler, AutoCloseable {
+    static {
+        // Request and ReportWriter access little-endian wire fields in native byte order.
+        if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
+            throw new UnsupportedOperationException("the matching engine requires a little-endian processor");
+        }
+    }
+
     private final MarketState state = new MarketState();
     private final List<OrderBook> books = Collections.unmodifiableList(state.books);
     private final StartDayInputDecoder startDayInput = new StartDayInputDecoder();

@@ -125,6 +125,24 @@ final class PriceTrie {
         return getHandle(successor);
     }
 
+    /** Fills {@code handles} with the best levels, without reading their records. Returns how many it found. */
+    int collectBestLevels(int[] handles) {
+        return root == NULL ? 0 : collectLevels(root, handles, 0);
+    }
+
+    private int collectLevels(int reference, int[] handles, int startCount) {
+        if (getHeight(reference) == 0) {
+            handles[startCount] = getHandle(reference);
+            return startCount + 1;
+        }
+        long node = getNode(reference);
+        int count = startCount;
+        for (int digits = getDigits(node); digits != 0 && count < handles.length; digits &= digits - 1) {
+            count = collectLevels(getFirstChild(node, digits), handles, count);
+        }
+        return count;
+    }
+
     private int addLevel(long slot, int price) {
         int handle = levels.allocate();
         Level.initialize(levels.getAddress(handle), price);

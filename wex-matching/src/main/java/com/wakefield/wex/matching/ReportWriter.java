@@ -8,7 +8,6 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
-import java.nio.ByteOrder;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -20,7 +19,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class ReportWriter {
     private static final long BLOCK_OFFSET = (long) UnsafeApi.arrayBaseOffset(byte[].class) + Frame.HEADER_LENGTH;
-    private static final boolean IS_LITTLE_ENDIAN = ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
 
     private final byte[] frame = Frame.allocate(new ReportEncoder()).byteArray();
     private final ReportDecoder decoder =
@@ -141,15 +139,14 @@ final class ReportWriter {
     }
 
     private void putShort(int offset, int value) {
-        UnsafeApi.putShort(
-                frame, BLOCK_OFFSET + offset, IS_LITTLE_ENDIAN ? (short) value : Short.reverseBytes((short) value));
+        UnsafeApi.putShort(frame, BLOCK_OFFSET + offset, (short) value);
     }
 
     private void putInt(int offset, int value) {
-        UnsafeApi.putInt(frame, BLOCK_OFFSET + offset, IS_LITTLE_ENDIAN ? value : Integer.reverseBytes(value));
+        UnsafeApi.putInt(frame, BLOCK_OFFSET + offset, value);
     }
 
     private void putLong(int offset, long value) {
-        UnsafeApi.putLong(frame, BLOCK_OFFSET + offset, IS_LITTLE_ENDIAN ? value : Long.reverseBytes(value));
+        UnsafeApi.putLong(frame, BLOCK_OFFSET + offset, value);
     }
 }

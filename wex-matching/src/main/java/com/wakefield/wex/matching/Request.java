@@ -1,12 +1,14 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 
 /**
  * An {@code OrderInput} decoded into fields, which are cheaper than the flyweight to read repeatedly. The enumerations
@@ -39,21 +41,32 @@ final class Request {
     short orderType;
     short timeInForce;
 
+    /** Reads at the offsets that SBE generates, with one bounds check for the block instead of one for each field. */
     void decode(OrderInputDecoder input) {
-        session = input.session();
-        loginNumber = input.loginNumber();
-        queuedUs = input.queuedUs();
-        isKnownDuplicate = Booleans.decode(input.knownDuplicate());
-        RequestDecoder request = input.request();
-        requestId = request.requestId();
-        orderId = request.orderId();
-        firstOrderId = request.firstOrderId();
-        symbol = request.symbol();
-        price = request.price();
-        quantity = request.quantity();
-        action = request.actionRaw();
-        side = request.sideRaw();
-        orderType = request.orderTypeRaw();
-        timeInForce = request.timeInForceRaw();
+        DirectBuffer buffer = input.buffer();
+        buffer.boundsCheck(input.offset(), OrderInputDecoder.BLOCK_LENGTH);
+        byte[] array = buffer.byteArray();
+        long block = buffer.addressOffset() + input.offset();
+        session = UnsafeApi.getInt(array, block + OrderInputDecoder.sessionEncodingOffset());
+        loginNumber = UnsafeApi.getInt(array, block + OrderInputDecoder.loginNumberEncodingOffset());
+        queuedUs = UnsafeApi.getChar(array, block + OrderInputDecoder.queuedUsEncodingOffset());
+        isKnownDuplicate = UnsafeApi.getByte(array, block + OrderInputDecoder.knownDuplicateEncodingOffset())
+                == BooleanType.TRUE.value();
+
+        long request = block + OrderInputDecoder.requestEncodingOffset();
+        requestId = UnsafeApi.getLong(array, request + RequestDecoder.requestIdEncodingOffset());
+        orderId = UnsafeApi.getLong(array, request + RequestDecoder.orderIdEncodingOffset());
+        firstOrderId = UnsafeApi.getLong(array, request + RequestDecoder.firstOrderIdEncodingOffset());
+        symbol = UnsafeApi.getLong(array, request + RequestDecoder.symbolEncodingOffset());
+        price = UnsafeApi.getInt(array, request + RequestDecoder.priceEncodingOffset());
+        quantity = UnsafeApi.getInt(array, request + RequestDecoder.quantityEncodingOffset());
+        action = getUnsignedByte(array, request + RequestDecoder.actionEncodingOffset());
+        side = getUnsignedByte(array, request + RequestDecoder.sideEncodingOffset());
+        orderType = getUnsignedByte(array, request + RequestDecoder.orderTypeEncodingOffset());
+        timeInForce = getUnsignedByte(array, request + RequestDecoder.timeInForceEncodingOffset());
+    }
+
+    private static short getUnsignedByte(byte[] array, long offset) {
+        return (short) Byte.toUnsignedInt(UnsafeApi.getByte(array, offset));
     }
 }

@@ -17,7 +17,7 @@ final class RequestQueue {
     private final Matcher matcher;
     private final MassCanceler massCanceler;
     private final ReportWriter reports;
-    private final Prefetcher prefetcher;
+    private final RequestPrefetcher prefetcher;
     private int requestCount;
 
     RequestQueue(MarketState state, Matcher matcher, MassCanceler massCanceler, ReportWriter reports) {
@@ -25,7 +25,7 @@ final class RequestQueue {
         this.matcher = matcher;
         this.massCanceler = massCanceler;
         this.reports = reports;
-        prefetcher = new Prefetcher(state);
+        prefetcher = new RequestPrefetcher(state);
         Arrays.setAll(requests, index -> new Request());
     }
 

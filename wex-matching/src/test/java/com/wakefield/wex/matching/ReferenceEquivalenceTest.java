@@ -46,7 +46,7 @@ class ReferenceEquivalenceTest {
         ReferenceExchange reference = new ReferenceExchange(ReportCopy.createRecorder(expectedReports));
         EntryBuilder builder = new EntryBuilder();
         RandomJournal journal = new RandomJournal(random, builder);
-        journal.writeBackgroundOrders(Prefetcher.MIN_RESTING_ORDER_COUNT);
+        journal.writeBackgroundOrders(RequestPrefetcher.MIN_RESTING_ORDER_COUNT);
         try (MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(actualReports))) {
             for (int index = 0; index < INPUT_COUNT; index++) {
                 journal.writeInput();
@@ -58,7 +58,7 @@ class ReferenceEquivalenceTest {
                     List.of(actualReports, expectedReports).forEach(List::clear);
                 }
             }
-            assertThat(engine.getRestingOrderCount()).isGreaterThanOrEqualTo(Prefetcher.MIN_RESTING_ORDER_COUNT);
+            assertThat(engine.getRestingOrderCount()).isGreaterThanOrEqualTo(RequestPrefetcher.MIN_RESTING_ORDER_COUNT);
         }
     }
 

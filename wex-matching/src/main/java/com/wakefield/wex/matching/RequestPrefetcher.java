@@ -2,17 +2,13 @@ package com.wakefield.wex.matching;
 
 import static com.wakefield.wex.matching.RecordPool.NULL;
 
-import org.agrona.UnsafeApi;
-
 /**
  * Loads the cache lines that a batch of requests will need. It changes no state, so a wrong guess only costs time.
  *
  * <p>One request follows a chain of dependent pointers, and waits for memory at each. Here all requests advance by one
- * pointer per round, so that their cache misses overlap. Java has no prefetch instruction, and a load that misses
- * blocks the reorder buffer, so a round first collects its addresses and then loads them in a loop that does nothing
- * else.
+ * pointer per round, so that their cache misses overlap.
  */
-final class Prefetcher {
+final class RequestPrefetcher {
     /** Smaller books stay in the second-level cache, where prefetching only adds work. */
     static final int MIN_RESTING_ORDER_COUNT = 16_384;
 
@@ -23,8 +19,7 @@ final class Prefetcher {
     private final MarketState state;
     private final RecordPool orders;
     private final RecordPool levels;
-    private final long[] addresses = new long[RequestQueue.CAPACITY * MAX_ADDRESSES_PER_REQUEST];
-    private int addressCount;
+    private final PrefetchQueue loads;
 
     /** The list that each enter appends to. */
     private final long[] sessionLists = new long[RequestQueue.CAPACITY];
@@ -44,13 +39,11 @@ final class Prefetcher {
     private final int[] searchReferences = new int[searchKeys.length];
     private int searchCount;
 
-    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
-    private int loadedSum;
-
-    Prefetcher(MarketState state) {
+    RequestPrefetcher(MarketState state) {
         this.state = state;
         orders = state.orders;
         levels = state.storage.levels();
+        loads = new PrefetchQueue(state.storage, RequestQueue.CAPACITY * MAX_ADDRESSES_PER_REQUEST);
     }
 
     void prefetchRequests(Request[] requests, int requestCount) {
@@ -62,20 +55,20 @@ final class Prefetcher {
         for (int index = 0; index < requestCount; index++) {
             queueBucketAndSessionList(requests[index], index);
         }
-        loadQueuedAddresses();
+        loads.flush();
         queueBucketHeadsAndListTails();
-        loadQueuedAddresses();
+        loads.flush();
         queueSecondOrdersOfBuckets(requests);
-        loadQueuedAddresses();
+        loads.flush();
         queueLevelsAndNeighbors(requests);
-        loadQueuedAddresses();
+        loads.flush();
         startTargetSearches(requests);
         while (searchCount > 0) {
             queueSearchedRecords();
-            loadQueuedAddresses();
+            loads.flush();
             advanceSearches();
         }
-        loadQueuedAddresses();
+        loads.flush();
     }
 
     private void queueBucketAndSessionList(Request request, int requestIndex) {
@@ -85,14 +78,14 @@ final class Prefetcher {
             return;
         }
         long sessionList = session.getOrderList(book.getListingIndex());
-        queueAddress(sessionList);
+        loads.addAddress(sessionList);
         if (request.action == Request.ENTER) {
-            queueAddress(state.orderIndex.getBucket(session.id, request.orderId));
+            loads.addAddress(state.orderIndex.getBucket(session.id, request.orderId));
             sessionLists[sessionListCount++] = sessionList;
             startSearch(book.getSide(request.side), request.price);
         } else {
             long bucket = state.orderIndex.getBucket(session.id, request.firstOrderId);
-            queueAddress(bucket);
+            loads.addAddress(bucket);
             targetBuckets[targetCount] = bucket;
             targetRequestIndexes[targetCount++] = requestIndex;
         }
@@ -101,10 +94,10 @@ final class Prefetcher {
     private void queueBucketHeadsAndListTails() {
         for (int index = 0; index < targetCount; index++) {
             targetHandles[index] = OrderIndex.getFirstInBucket(targetBuckets[index]);
-            queueOrder(targetHandles[index]);
+            loads.addOrder(targetHandles[index]);
         }
         for (int index = 0; index < sessionListCount; index++) {
-            queueOrder(OrderList.getLast(sessionLists[index]));
+            loads.addOrder(OrderList.getLast(sessionLists[index]));
         }
     }
 
@@ -113,7 +106,7 @@ final class Prefetcher {
             long order = orders.getAddress(targetHandles[index]);
             if (targetHandles[index] != NULL
                     && Order.getFirstOrderId(order) != requests[targetRequestIndexes[index]].firstOrderId) {
-                queueOrder(OrderIndex.getNextInBucket(order));
+                loads.addOrder(OrderIndex.getNextInBucket(order));
             }
         }
     }
@@ -124,9 +117,9 @@ final class Prefetcher {
             targetHandles[index] = state.orderIndex.find(request.session, request.firstOrderId);
             if (targetHandles[index] != NULL) {
                 long order = orders.getAddress(targetHandles[index]);
-                queueLevel(Order.getLevelHandle(order));
-                queueNeighbors(order, Order.LEVEL_LINKS_OFFSET);
-                queueNeighbors(order, Order.SESSION_LINKS_OFFSET);
+                loads.addLevel(Order.getLevelHandle(order));
+                loads.addNeighbors(order, Order.LEVEL_LINKS_OFFSET);
+                loads.addNeighbors(order, Order.SESSION_LINKS_OFFSET);
             }
         }
     }
@@ -164,11 +157,11 @@ final class Prefetcher {
             int reference = searchReferences[index];
             int height = PriceTrie.getHeight(reference);
             if (height == 0) {
-                queueLevel(PriceTrie.getHandle(reference));
+                loads.addLevel(PriceTrie.getHandle(reference));
             } else {
                 long node = state.storage.trieNodes().getAddress(PriceTrie.getHandle(reference));
-                queueAddress(node);
-                queueAddress(PriceTrie.getSlot(node, PriceTrie.getDigit(searchKeys[index], height)));
+                loads.addAddress(node);
+                loads.addAddress(PriceTrie.getSlot(node, PriceTrie.getDigit(searchKeys[index], height)));
             }
         }
     }
@@ -180,42 +173,12 @@ final class Prefetcher {
             int handle = PriceTrie.getHandle(searchReferences[index]);
             int height = PriceTrie.getHeight(searchReferences[index]);
             if (height == 0) {
-                queueOrder(OrderList.getLast(levels.getAddress(handle)));
+                loads.addOrder(OrderList.getLast(levels.getAddress(handle)));
             } else {
                 searchKeys[searchCount] = searchKeys[index];
                 long node = state.storage.trieNodes().getAddress(handle);
                 continueSearch(PriceTrie.findChild(node, PriceTrie.getDigit(searchKeys[index], height)));
             }
         }
-    }
-
-    private void queueNeighbors(long order, int linksOffset) {
-        queueOrder(OrderList.getNext(order, linksOffset));
-        queueOrder(OrderList.getPrevious(order, linksOffset));
-    }
-
-    /** Accepts {@code NULL}, whose record is addressable but unused. */
-    private void queueOrder(int handle) {
-        queueAddress(orders.getAddress(handle));
-    }
-
-    /** Queues both ends of the record, which may span two cache lines. */
-    private void queueLevel(int handle) {
-        long level = levels.getAddress(handle);
-        queueAddress(level);
-        queueAddress(level + Level.BYTES - 1);
-    }
-
-    private void queueAddress(long address) {
-        addresses[addressCount++] = address;
-    }
-
-    private void loadQueuedAddresses() {
-        int sum = 0;
-        for (int index = 0; index < addressCount; index++) {
-            sum += UnsafeApi.getByte(addresses[index]);
-        }
-        loadedSum += sum;
-        addressCount = 0;
     }
 }
