@@ -60,6 +60,7 @@ final class HistoryDigester implements HistoryListener {
 
     @Override
     public void onStreamOpened(int receivingSession, StreamOpenedDecoder stream, long timeNs) {
+        requests.addPartition(receivingSession, stream.partition());
         Login login = new Login(stream.nextReportSequence(), stream.lastReportSequence(), stream.highestOrderId());
         getOrOpenStream(receivingSession, stream.session(), stream.partition(), login)
                 .setLatestLogin(login);

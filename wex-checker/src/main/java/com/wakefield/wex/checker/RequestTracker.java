@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,13 @@ final class RequestTracker {
         return type == ReportType.ACCEPTED || type == ReportType.REPLACED;
     }
 
+    void addPartition(int session, int partition) {
+        getRequests(session).partitions.add(partition);
+    }
+
     void addRequest(int session, RequestDecoder request) {
         SessionRequests requests = getRequests(session);
-        SentRequest sent = new SentRequest(session, request);
+        SentRequest sent = new SentRequest(session, request, requests.partitions.size());
         requests.lowestRequestId = Math.min(requests.lowestRequestId, sent.requestId);
         requests.highestRequestId = sent.requestId;
         requests.byRequestId.put(sent.requestId, sent);
@@ -67,8 +72,8 @@ final class RequestTracker {
         } else if (type == ReportType.BUSY || type == ReportType.UNAVAILABLE) {
             findings.addViolation(Promise.CANCEL_ADMISSION, sent + " was answered with " + type);
         }
-        sent.answered = true;
-        if (type != ReportType.UNAVAILABLE && !sent.settled) {
+        sent.countAnswer(answer);
+        if (type != ReportType.UNAVAILABLE && sent.missingAnswerCount == 0 && !sent.settled) {
             settleRequest(sent);
         }
         return sent;
@@ -77,9 +82,9 @@ final class RequestTracker {
     void checkAllAnswered() {
         for (SessionRequests requests : sessions.values()) {
             requests.byRequestId.values().stream()
-                    .filter(sent -> !sent.answered)
+                    .filter(sent -> sent.missingAnswerCount > 0)
                     .sorted(Comparator.comparingLong(sent -> sent.requestId))
-                    .forEach(sent -> findings.addViolation(Promise.ANSWERS, sent + " has no answer"));
+                    .forEach(sent -> findings.addViolation(Promise.ANSWERS, sent + " lacks an answer"));
         }
     }
 
@@ -135,6 +140,7 @@ final class RequestTracker {
     private static final class SessionRequests {
         final Long2ObjectHashMap<SentRequest> byRequestId = new Long2ObjectHashMap<>();
         final Long2ObjectHashMap<SentRequest> byOrderId = new Long2ObjectHashMap<>();
+        final IntHashSet partitions = new IntHashSet();
         long lowestRequestId = Long.MAX_VALUE;
         long highestRequestId;
     }

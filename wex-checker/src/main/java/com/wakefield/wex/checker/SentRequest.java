@@ -5,6 +5,8 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** A recorded request, and what its answers have shown so far. */
 final class SentRequest {
@@ -16,9 +18,10 @@ final class SentRequest {
     /** The new order ID, or the target of a cancel. */
     final long orderId;
 
-    boolean answered;
+    /** The number of answers that are due and have not arrived. */
+    int missingAnswerCount;
 
-    /** Whether it has an answer other than {@code UNAVAILABLE}, which leaves the outcome open. */
+    /** Whether its outcome is known. {@code UNAVAILABLE} is an answer that leaves the outcome open. */
     boolean settled;
 
     /** The first request with this order ID. It holds the next two fields for all the application's retries. */
@@ -30,8 +33,9 @@ final class SentRequest {
     private final Action action;
     private final int quantity;
     private final int price;
+    private final @Nullable IntHashSet answeredPartitions;
 
-    SentRequest(int session, RequestDecoder request) {
+    SentRequest(int session, RequestDecoder request, int partitionCount) {
         this.session = session;
         this.requestId = request.requestId();
         this.action = request.action();
@@ -40,6 +44,17 @@ final class SentRequest {
         this.quantity = request.quantity();
         this.price = request.price();
         this.hash = Hashes.hashRequest(request);
+        this.missingAnswerCount =
+                action == Action.MASS_CANCEL && symbol == Symbols.ALL ? Math.max(1, partitionCount) : 1;
+        this.answeredPartitions = missingAnswerCount > 1 ? new IntHashSet() : null;
+    }
+
+    void countAnswer(ReportDecoder answer) {
+        if (answeredPartitions == null || answer.reportSequence() == 0) {
+            missingAnswerCount = 0;
+        } else if (missingAnswerCount > 0 && answeredPartitions.add(answer.partition())) {
+            missingAnswerCount--;
+        }
     }
 
     boolean isCancel() {

@@ -73,7 +73,7 @@ class OrderPromisesTest {
                 .price(PRICE);
         List<Report> reports = run.journalRequest(standbyOrder);
 
-        run.openStream(BUYER);
+        run.openStream(BUYER, 0);
         reports.forEach(run::deliverReport);
         run.processRequest(run.sendOrder(BUYER, 2, 100));
 
@@ -261,6 +261,15 @@ class OrderPromisesTest {
 
         assertViolates(result, Promise.ANSWERS);
         assertThat(result.toString()).contains("count 20", "request 5 of").doesNotContain("request 6 of");
+    }
+
+    @Test
+    void shouldCatchAMassCancelThatOnePartitionNeverAnswers() {
+        run.openStream(BUYER, 1);
+        run.processRequest(run.sendRequest(
+                BUYER, request -> request.action(Action.MASS_CANCEL).orderId(1).symbol(Symbols.ALL)));
+
+        assertViolates(run.checkWithJournals(), Promise.ANSWERS);
     }
 
     @Test

@@ -63,16 +63,19 @@ final class ScriptedRun {
         for (int session : List.of(BUYER, SELLER)) {
             journalInput(
                     new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
-            openStream(session);
+            openStream(session, 0);
         }
     }
 
     /** Records the StreamOpened message that follows a login of {@code session}. */
-    void openStream(int session) {
+    void openStream(int session, int partition) {
         StreamOpenedEncoder stream = new StreamOpenedEncoder();
         Frame frame = new Frame().wrap(Frame.allocate(stream), 0);
         long lastSequence = lastReportSequences.getOrDefault(session, 0L);
-        stream.session(session).lastReportSequence(lastSequence).nextReportSequence(lastSequence + 1);
+        stream.session(session)
+                .partition(partition)
+                .lastReportSequence(lastSequence)
+                .nextReportSequence(lastSequence + 1);
         getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
     }
 
