@@ -50,9 +50,6 @@ public final class Checker {
         List<HistoryDigest> historyDigests = Futures.mapInParallel(histories, HistoryDigester::computeDigest, executor);
         List<HistoryDigest> allHistories =
                 remote.merge(new Digest(historyDigests, List.of())).histories();
-        return new Digest(
-                historyDigests,
-                Futures.mapInParallel(
-                        journals, journal -> new JournalDigester(journal, allHistories).computeDigest(), executor));
+        return new Digest(historyDigests, JournalDigester.computeDigests(journals, allHistories, executor));
     }
 }

@@ -3,10 +3,10 @@ package com.wakefield.wex.checker;
 import com.wakefield.wex.checker.digest.FeedDigest;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.JournalDigest;
-import com.wakefield.wex.checker.digest.JournalDigest.EntryId;
 import com.wakefield.wex.checker.digest.JournalDigest.EntrySample;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
@@ -15,23 +15,27 @@ import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Replays one replica's journal through the reference book: digests the reports and checks the recorded feeds. */
 final class JournalDigester {
-    private static final int ENTRY_SAMPLE_INTERVAL_BYTES = 1 << 20;
+    private final JournalScan scan;
 
-    private final ReplicaJournal journal;
+    /** Journals that should be prefixes of this one, by their last entry. */
+    private final Map<EntrySample, List<JournalScan>> pendingPrefixes;
+
+    private final Map<JournalScan, List<StreamDigest>> streamsByJournal = new LinkedHashMap<>();
     private final List<HistoryDigest> histories;
     private final Map<Long, List<FeedDigest>> feedsBySymbol;
     private final Map<StreamId, List<Long>> requestedCheckpoints = new HashMap<>();
@@ -39,17 +43,15 @@ final class JournalDigester {
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<FeedVerifier> feeds = new Long2ObjectHashMap<>();
     private final List<FeedVerifier> changedFeeds = new ArrayList<>();
-    private final List<EntrySample> entrySamples = new ArrayList<>();
     private final Frame frame = new Frame();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
-    private @Nullable EntrySample lastEntry;
-    private @Nullable String incompleteReason;
-    private long endPosition;
 
     /** The replay checks the feeds of {@code histories}, and adds checkpoints where their streams start and end. */
-    JournalDigester(ReplicaJournal journal, List<HistoryDigest> histories) {
-        this.journal = journal;
+    private JournalDigester(ReplicaJournal journal, List<JournalScan> prefixes, List<HistoryDigest> histories) {
+        this.scan = new JournalScan(journal);
+        this.pendingPrefixes = prefixes.stream()
+                .collect(Collectors.groupingBy(JournalScan::getLastEntry, LinkedHashMap::new, Collectors.toList()));
         this.histories = histories;
         this.feedsBySymbol = FeedVerifier.groupBySymbol(histories);
         histories.stream()
@@ -59,54 +61,78 @@ final class JournalDigester {
                         .addAll(List.of(stream.getStartSequence(), stream.getLastSequence())));
     }
 
-    JournalDigest computeDigest() {
-        try {
-            journal.entries().forEachEntry(this::onEntry);
-        } catch (IOException | UncheckedIOException e) {
-            incompleteReason = "is unreadable from position " + endPosition + ": " + e.getMessage();
+    /**
+     * Digests {@code journals}. A journal that is a prefix of another, as most replicas' are, takes its reports from
+     * the replay of that one.
+     */
+    static List<JournalDigest> computeDigests(
+            List<ReplicaJournal> journals, List<HistoryDigest> histories, Executor executor) {
+        List<JournalScan> scans = new ArrayList<>(Futures.mapInParallel(
+                journals, journal -> new JournalScan(journal).readEntries(entry -> {}), executor));
+        scans.sort(
+                Comparator.comparing((JournalScan scan) -> scan.getLastEntry().id())
+                        .reversed());
+        List<List<JournalScan>> groups = new ArrayList<>();
+        for (JournalScan scan : scans) {
+            groups.stream()
+                    .filter(group -> group.get(0).getJournal().partition()
+                                    == scan.getJournal().partition()
+                            && group.get(0).containsEntry(scan.getLastEntry().id()))
+                    .findFirst()
+                    .ifPresentOrElse(group -> group.add(scan), () -> groups.add(new ArrayList<>(List.of(scan))));
         }
-        if (lastEntry != null) {
-            entrySamples.add(lastEntry);
-        } else if (incompleteReason == null) {
-            incompleteReason = "is empty";
-        }
-        if (incompleteReason == null) {
+        List<List<JournalDigest>> digests = Futures.mapInParallel(
+                groups,
+                group -> new JournalDigester(group.get(0).getJournal(), group.subList(1, group.size()), histories)
+                        .replayJournal(),
+                executor);
+        return digests.stream().flatMap(List::stream).toList();
+    }
+
+    private List<JournalDigest> replayJournal() {
+        scan.readEntries(this::onEntry);
+        if (scan.getIncompleteReason() == null) {
             feeds.values().forEach(FeedVerifier::onJournalEnd);
         }
+        List<JournalDigest> digests = new ArrayList<>(List.of(buildDigest(scan, buildStreams())));
+        streamsByJournal.forEach((prefix, streams) -> digests.add(buildDigest(prefix, streams)));
+        // The checksums of these journals show that they are not prefixes after all.
+        pendingPrefixes.values().stream()
+                .flatMap(List::stream)
+                .forEach(diverged -> digests.addAll(
+                        new JournalDigester(diverged.getJournal(), List.of(), histories).replayJournal()));
+        return digests;
+    }
+
+    private JournalDigest buildDigest(JournalScan source, List<StreamDigest> streams) {
         Map<Long, Integer> checkedFeedCounts = new TreeMap<>();
         for (HistoryDigest history : histories) {
             checkedFeedCounts.put(history.id(), (int) history.feeds().stream()
                     .filter(feed -> feeds.containsKey(feed.symbol()))
                     .count());
         }
-        List<StreamDigest> streams = sessions.values().stream()
-                .map(session -> session.hasher.buildDigest())
-                .toList();
         return new JournalDigest(
-                journal.name(),
-                journal.partition(),
-                incompleteReason,
-                entrySamples,
+                source.getJournal().name(),
+                source.getJournal().partition(),
+                source.getIncompleteReason(),
+                source.getSamples(),
                 streams,
                 checkedFeedCounts,
                 findings.getViolations());
     }
 
+    private List<StreamDigest> buildStreams() {
+        return sessions.values().stream()
+                .map(session -> session.hasher.buildDigest())
+                .toList();
+    }
+
     private void onEntry(LogRecord entry) {
-        if (entry.getPosition() != endPosition) {
-            incompleteReason = "lacks the entry at position " + endPosition;
-            return;
-        }
-        EntrySample sample = new EntrySample(new EntryId(entry.getEpoch(), entry.getPosition()), entry.getChecksum());
-        if (lastEntry == null
-                || lastEntry.id().epoch() != entry.getEpoch()
-                || lastEntry.id().position() / ENTRY_SAMPLE_INTERVAL_BYTES
-                        != endPosition / ENTRY_SAMPLE_INTERVAL_BYTES) {
-            entrySamples.add(sample);
-        }
-        lastEntry = sample;
-        endPosition = entry.getEndPosition();
         entry.forEachInput(frame, this::onInput);
+        List<JournalScan> prefixes = pendingPrefixes.remove(scan.getLastEntry());
+        if (prefixes != null) {
+            prefixes.forEach(prefix -> streamsByJournal.put(prefix, buildStreams()));
+        }
     }
 
     private void onInput(long timestampNs, Frame input) {
@@ -154,7 +180,7 @@ final class JournalDigester {
     }
 
     private Session createSession(int session) {
-        StreamId id = new StreamId(session, journal.partition());
+        StreamId id = new StreamId(session, scan.getJournal().partition());
         return new Session(new StreamHasher(id, session, 0, requestedCheckpoints.getOrDefault(id, List.of())));
     }
 

@@ -82,6 +82,6 @@ final class StreamHasher {
 
     StreamDigest buildDigest() {
         addCheckpoint();
-        return new StreamDigest(id, receivingSession, checkpoints);
+        return new StreamDigest(id, receivingSession, List.copyOf(checkpoints));
     }
 }

@@ -1,0 +1,83 @@
+package com.wakefield.wex.checker;
+
+import com.wakefield.wex.checker.digest.JournalDigest.EntryId;
+import com.wakefield.wex.checker.digest.JournalDigest.EntrySample;
+import com.wakefield.wex.protocol.LogRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over a journal, up to its end or its first gap, which samples the entries' checksums. */
+final class JournalScan {
+    private static final int SAMPLE_INTERVAL_BYTES = 1 << 20;
+
+    private final ReplicaJournal journal;
+    private final List<EntrySample> samples = new ArrayList<>();
+    private final Map<Long, Long> epochEndPositions = new HashMap<>();
+    private EntrySample lastEntry = new EntrySample(new EntryId(-1, 0), 0);
+    private @Nullable String incompleteReason;
+    private long endPosition;
+
+    JournalScan(ReplicaJournal journal) {
+        this.journal = journal;
+    }
+
+    /** Passes each entry to {@code consumer}, and returns this scan. */
+    JournalScan readEntries(Consumer<LogRecord> consumer) {
+        try {
+            journal.entries().forEachEntry(entry -> {
+                if (entry.getPosition() == endPosition) {
+                    addEntry(entry);
+                    consumer.accept(entry);
+                } else {
+                    incompleteReason = "lacks the entry at position " + endPosition;
+                }
+            });
+        } catch (IOException | UncheckedIOException e) {
+            incompleteReason = "is unreadable from position " + endPosition + ": " + e.getMessage();
+        }
+        if (endPosition > 0) {
+            samples.add(lastEntry);
+        } else if (incompleteReason == null) {
+            incompleteReason = "is empty";
+        }
+        return this;
+    }
+
+    ReplicaJournal getJournal() {
+        return journal;
+    }
+
+    List<EntrySample> getSamples() {
+        return samples;
+    }
+
+    EntrySample getLastEntry() {
+        return lastEntry;
+    }
+
+    @Nullable
+    String getIncompleteReason() {
+        return incompleteReason;
+    }
+
+    boolean containsEntry(EntryId id) {
+        return id.position() < epochEndPositions.getOrDefault(id.epoch(), 0L);
+    }
+
+    private void addEntry(LogRecord entry) {
+        EntryId previous = lastEntry.id();
+        lastEntry = new EntrySample(new EntryId(entry.getEpoch(), endPosition), entry.getChecksum());
+        if (previous.epoch() != entry.getEpoch()
+                || previous.position() / SAMPLE_INTERVAL_BYTES != endPosition / SAMPLE_INTERVAL_BYTES) {
+            samples.add(lastEntry);
+        }
+        endPosition = entry.getEndPosition();
+        epochEndPositions.put(entry.getEpoch(), endPosition);
+    }
+}
