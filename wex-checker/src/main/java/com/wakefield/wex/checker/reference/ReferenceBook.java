@@ -158,7 +158,7 @@ public final class ReferenceBook {
     private void matchOrder(ReferenceOrder incoming) {
         NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
         while (incoming.openQuantity > 0 && !levels.isEmpty() && incoming.acceptsPrice(levels.firstKey())) {
-            executeTrade(levels.firstEntry().getValue().orders.iterator().next(), incoming);
+            executeTrade(levels.firstEntry().getValue().getFirstOrder(), incoming);
         }
     }
 
@@ -186,7 +186,7 @@ public final class ReferenceBook {
 
     private void addRestingOrder(ReferenceOrder order) {
         ReferenceLevel level = getLevelsByPrice(order.side).computeIfAbsent(order.price, ReferenceLevel::new);
-        level.orders.add(order);
+        level.appendOrder(order);
         level.quantity += order.openQuantity;
         getOrders(order.session).put(order.firstOrderId, order);
         reporter.getSession(order.session).openOrderCount++;
@@ -194,16 +194,15 @@ public final class ReferenceBook {
 
     /** Takes {@code quantity} shares from a resting order, and removes the order if none remain. */
     private void reduceRestingOrder(ReferenceOrder order, int quantity) {
-        ReferenceLevel level =
-                Objects.requireNonNull(getLevelsByPrice(order.side).get(order.price));
+        ReferenceLevel level = Objects.requireNonNull(order.level);
         level.quantity -= quantity;
         order.openQuantity -= quantity;
         if (order.openQuantity == 0) {
-            level.orders.remove(order);
+            level.removeOrder(order);
             getOrders(order.session).remove(order.firstOrderId);
             reporter.getSession(order.session).openOrderCount--;
         }
-        if (level.orders.isEmpty()) {
+        if (level.getOrderCount() == 0) {
             getLevelsByPrice(order.side).remove(order.price);
         }
     }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.codec.Side;
+import org.jspecify.annotations.Nullable;
 
 /** An order of the reference book. */
 final class ReferenceOrder {
@@ -12,6 +13,16 @@ final class ReferenceOrder {
     int price;
     int openQuantity;
     int filledQuantity;
+
+    // Set while the order rests.
+    @Nullable
+    ReferenceLevel level;
+
+    @Nullable
+    ReferenceOrder previous;
+
+    @Nullable
+    ReferenceOrder next;
 
     ReferenceOrder(int session, long firstOrderId, Side side, int price, int quantity) {
         this.session = session;
