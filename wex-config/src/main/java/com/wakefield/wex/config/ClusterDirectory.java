@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -86,6 +87,15 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     public Path getLogDirectory() {
         return path.resolve("logs");
+    }
+
+    /** Returns the directory that {@code replica} moves compressed segments to, if the cluster file sets one. */
+    public Optional<Path> findArchiveDirectory(NodeConfig replica) {
+        return clusterFile
+                .archiveRoot()
+                .map(root -> path.resolve(root)
+                        .resolve(Integer.toString(clusterFile.tradingDay()))
+                        .resolve(replica.name()));
     }
 
     public Path getLogFile(NodeConfig node) {

@@ -5,6 +5,7 @@ import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
 import java.nio.file.Path;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
 import org.tomlj.Toml;
 
 /**
@@ -12,8 +13,10 @@ import org.tomlj.Toml;
  *
  * @param tradingDay YYYYMMDD
  * @param dataRoot the parent of the nodes' data directories; a relative path starts at the cluster directory
+ * @param archiveRoot the parent of the directories that replicas move compressed segments to, resolved likewise
  */
-public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings settings, List<NodeConfig> nodes) {
+public record ClusterFile(
+        int tradingDay, Path dataRoot, Optional<Path> archiveRoot, ClusterSettings settings, List<NodeConfig> nodes) {
     public static final String NAME = "cluster.toml";
     public static final Path DEFAULT_DATA_ROOT = Path.of("data");
 
@@ -21,6 +24,11 @@ public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings setting
 
     public ClusterFile {
         nodes = List.copyOf(nodes);
+    }
+
+    /** Describes a cluster without an archive. */
+    public ClusterFile(int tradingDay, Path dataRoot, ClusterSettings settings, List<NodeConfig> nodes) {
+        this(tradingDay, dataRoot, Optional.empty(), settings, nodes);
     }
 
     /** Reads and validates {@code file}, or throws an {@link InputException}. */
@@ -32,9 +40,8 @@ public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings setting
         }
         ClusterFile clusterFile = new ClusterFile(
                 readTradingDay(root),
-                root.hasKey("data_root")
-                        ? root.convertValue("data_root", () -> Path.of(root.getString("data_root")))
-                        : DEFAULT_DATA_ROOT,
+                readPath(root, "data_root").orElse(DEFAULT_DATA_ROOT),
+                readPath(root, "archive_root"),
                 root.hasKey("settings") ? SettingsTable.read(root.getTable("settings")) : ClusterSettings.DEFAULTS,
                 NodeTables.read(root));
         root.rejectUnknownKeys();
@@ -45,7 +52,10 @@ public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings setting
         StringBuilder text = new StringBuilder()
                 .append("version = " + VERSION + "\n")
                 .append("trading_day = " + tradingDay + "\n")
-                .append("data_root = \"" + Toml.tomlEscape(dataRoot.toString()) + "\"\n")
+                .append(formatPath("data_root", dataRoot))
+                .append(archiveRoot
+                        .map(path -> formatPath("archive_root", path))
+                        .orElse(""))
                 .append("\n[settings]\n" + SettingsTable.format(settings));
         nodes.forEach(node -> text.append('\n').append(NodeTables.format(node)));
         TextFiles.write(file, text);
@@ -61,6 +71,16 @@ public record ClusterFile(int tradingDay, Path dataRoot, ClusterSettings setting
 
     public List<NodeConfig> getHostNodes(String host) {
         return nodes.stream().filter(node -> node.host().equalsIgnoreCase(host)).toList();
+    }
+
+    private static Optional<Path> readPath(TomlSection root, String key) {
+        return root.hasKey(key)
+                ? Optional.of(root.convertValue(key, () -> Path.of(root.getString(key))))
+                : Optional.empty();
+    }
+
+    private static String formatPath(String key, Path path) {
+        return key + " = \"" + Toml.tomlEscape(path.toString()) + "\"\n";
     }
 
     private static int readTradingDay(TomlSection root) {

@@ -59,6 +59,11 @@ final class LogRepairer {
         return syncedPosition >= position;
     }
 
+    /** Returns the end of the immutable records that await no verification, for the limit given to {@link #poll}. */
+    long getIntactPosition(long limitPosition) {
+        return verifiedPosition < limitPosition ? verifiedPosition : finalPosition.getAsLong();
+    }
+
     /** Takes the next step toward a log that is intact up to {@code limitPosition}. */
     void poll(long nowNs, long limitPosition) {
         if (nowNs < nextStepNs) {

@@ -23,6 +23,7 @@ import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.SegmentCompressor;
 import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
@@ -57,6 +58,8 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     private final SnapshotTransfer<S> snapshotTransfer;
     private final LogRepairer journalRepairer;
     private final LogRepairer outputRepairer;
+    private final SegmentCompressor journalCompressor;
+    private final SegmentCompressor outputCompressor;
     private final DivergenceDetector divergenceDetector;
     private ReplicaRole broadcastRole = ReplicaRole.RECOVERING;
     private ReplicaRole servingRole = ReplicaRole.RECOVERING;
@@ -86,6 +89,9 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         journalRepairer = new LogRepairer(loop, storage.getJournal(), peerSet.getPeers(), this::getSavedPosition);
         outputRepairer =
                 new LogRepairer(loop, getOutputLog(), peerSet.getPeers(), getOutputLog()::getSubmittedPosition);
+        Worker compressionWorker = loop.createWorker("compressor");
+        journalCompressor = new SegmentCompressor(storage.getJournal(), compressionWorker);
+        outputCompressor = new SegmentCompressor(getOutputLog(), compressionWorker);
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
         peerSet.start();
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(Peer.HEARTBEAT_INTERVAL_NS);
@@ -199,6 +205,8 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         workCount += storage.getApplier().applyUpTo(state.getSavedPosition());
         journalRepairer.poll(nowNs, storage.getRestoredPosition());
         outputRepairer.poll(nowNs, storage.getRestoredOutputPosition());
+        journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()));
+        outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()));
         return workCount + setServingRole(computeServingRole(nowNs));
     }
 

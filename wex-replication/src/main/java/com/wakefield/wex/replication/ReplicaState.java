@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /** The protocol variables that all parts of a replica share. The epoch and the generations are stored in a file. */
 final class ReplicaState implements AutoCloseable {
-    private static final String FILE_NAME = "epoch";
+    static final String FILE_NAME = "epoch";
 
     private final ReplicaOptions options;
     private final Worker syncWorker;

@@ -4,6 +4,8 @@ import com.wakefield.wex.replication.log.FormatVersions;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
+import java.io.DataInput;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +30,9 @@ final class SnapshotStore<S extends StateMachine> {
     private final Disk disk;
     private final Supplier<S> stateMachineFactory;
 
+    /** What precedes the state machine's bytes. */
+    record Header(JournalIndex journalIndex, long outputPosition) {}
+
     SnapshotStore(Disk disk, Supplier<S> stateMachineFactory) {
         this.disk = disk;
         this.stateMachineFactory = stateMachineFactory;
@@ -39,7 +44,7 @@ final class SnapshotStore<S extends StateMachine> {
 
     /** Returns the newest intact snapshot, or the empty state if there is none. */
     Snapshot<S> loadNewest() {
-        for (String name : listNewestFirst()) {
+        for (String name : listNewestFirst(disk)) {
             Optional<Snapshot<S>> snapshot = load(name);
             if (snapshot.isPresent()) {
                 return snapshot.get();
@@ -51,9 +56,9 @@ final class SnapshotStore<S extends StateMachine> {
     /** Returns the snapshot in the file {@code name}, unless it is damaged. */
     Optional<Snapshot<S>> load(String name) {
         Optional<Snapshot<S>> snapshot = ChecksummedFiles.read(disk, name, input -> {
-            FormatVersions.check(name, input.readInt(), FORMAT_VERSION);
+            Header header = readHeader(name, input);
             Snapshot<S> restored =
-                    new Snapshot<>(JournalIndex.readFrom(input), input.readLong(), stateMachineFactory.get());
+                    new Snapshot<>(header.journalIndex(), header.outputPosition(), stateMachineFactory.get());
             restored.stateMachine().readSnapshot(input);
             return restored;
         });
@@ -71,7 +76,7 @@ final class SnapshotStore<S extends StateMachine> {
             snapshot.stateMachine().writeSnapshot(output);
         });
         publish(TEMPORARY_FILE_NAME, snapshot.journalIndex().getEndPosition());
-        listNewestFirst().stream().skip(RETAINED_COUNT).forEach(disk::delete);
+        listNewestFirst(disk).stream().skip(RETAINED_COUNT).forEach(disk::delete);
     }
 
     /** Makes the synced file {@code name} the snapshot at {@code position}. */
@@ -81,11 +86,16 @@ final class SnapshotStore<S extends StateMachine> {
     }
 
     void deleteAll() {
-        listNewestFirst().forEach(disk::delete);
+        listNewestFirst(disk).forEach(disk::delete);
         disk.syncDirectory();
     }
 
-    private List<String> listNewestFirst() {
+    static Header readHeader(String name, DataInput input) throws IOException {
+        FormatVersions.check(name, input.readInt(), FORMAT_VERSION);
+        return new Header(JournalIndex.readFrom(input), input.readLong());
+    }
+
+    static List<String> listNewestFirst(Disk disk) {
         return disk.listFiles().stream()
                 .filter(name -> name.startsWith(FILE_PREFIX))
                 .sorted(Comparator.reverseOrder())

@@ -110,13 +110,9 @@ final class SnapshotTransfer<S extends StateMachine> {
 
     private DirectBuffer readChunk(String name, long fileOffset) {
         byte[] bytes = new byte[CHUNK_LENGTH];
-        int length = 0;
-        if (disk.exists(name)) {
-            try (DiskFile file = disk.open(name)) {
-                length = file.read(ByteBuffer.wrap(bytes), fileOffset);
-            }
+        try (DiskFile file = disk.openReadOnly(name).orElse(null)) {
+            return new UnsafeBuffer(bytes, 0, file == null ? 0 : file.read(ByteBuffer.wrap(bytes), fileOffset));
         }
-        return new UnsafeBuffer(bytes, 0, length);
     }
 
     private void writeChunk(byte[] bytes, long fileOffset) {

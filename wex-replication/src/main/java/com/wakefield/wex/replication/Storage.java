@@ -4,7 +4,6 @@ import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.OutputLog;
-import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
@@ -40,6 +39,8 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         snapshotter =
                 new Snapshotter<>(loop, loop.createWorker("snapshotter"), snapshotStore, journal, outputLog, options);
         applier = restore(snapshot, snapshotEnd);
+        // Later records may derive from a diverged state, or from entries that a power loss removed from every journal.
+        outputLog.discardBytesAfterEnd();
         LOG.info("loaded the state at position {}; the journal ends at {}", restoredPosition, journal.getEndPosition());
         if (syncer.getSyncedEnd().isAfter(getJournalEnd())) {
             LOG.warn(
@@ -106,9 +107,6 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     /** Makes the next start derive everything from the journal or from a peer. */
     void discardDerivedState() {
         snapshotStore.deleteAll();
-        try (SegmentFiles files = outputLog.openFiles()) {
-            files.truncate(0);
-        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.wakefield.wex.server;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
@@ -59,6 +60,11 @@ public final class NodeServer {
         PidFile dataLock =
                 PidFile.acquire(dataDirectory.resolve(DATA_LOCK_FILE_NAME), "data directory " + dataDirectory);
         ClusterConfig config = directory.loadConfig();
+        if (nodeConfig.kind() == NodeKind.REPLICA) {
+            directory
+                    .findArchiveDirectory(nodeConfig)
+                    .ifPresent(archive -> ArchiveLink.attachArchive(dataDirectory, archive));
+        }
         long spinNs = SpinPolicy.chooseSpinNs(
                 config.nodes(), nodeConfig, Runtime.getRuntime().availableProcessors());
         LOG.info(

@@ -2,11 +2,13 @@ package com.wakefield.wex.simulator;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.ReplicaStoppedException;
+import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one production node of a {@link SimulatedCluster}. */
 final class ClusterNode extends SupervisedProcess {
+    /** One replica of each set has an archive, which outlives an emptied or rolled-back disk. */
+    private static final String ARCHIVING_REPLICA_SUFFIX = "-2";
+
     private enum DataState {
         INTACT,
         DAMAGED,
@@ -38,7 +43,11 @@ final class ClusterNode extends SupervisedProcess {
     }
 
     SimulatedDisk getDisk() {
-        return getHost().getDisk("generation-" + config.generation());
+        SimulatedDisk disk = getHost().getDisk("generation-" + config.generation());
+        if (config.kind() == NodeKind.REPLICA && config.name().endsWith(ARCHIVING_REPLICA_SUFFIX)) {
+            disk.mountSubdirectory(SegmentArchiver.DIRECTORY_NAME);
+        }
+        return disk;
     }
 
     boolean isReady() {

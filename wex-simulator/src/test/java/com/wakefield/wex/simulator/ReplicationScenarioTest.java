@@ -93,7 +93,7 @@ class ReplicationScenarioTest extends ScriptedScenario {
         List<Integer> checksums = readChecksums(backup);
 
         backup.crash();
-        backup.getDisk().flipBit(listFiles(backup, "journal-").get(0), 5_000, 3);
+        backup.getDisk().flipBit(listFiles(backup, "journal-").get(0), 1_000, 3);
         assertThat(readChecksums(backup)).hasSizeLessThan(checksums.size() / 2);
         exchange.waitUntilRecovered();
 

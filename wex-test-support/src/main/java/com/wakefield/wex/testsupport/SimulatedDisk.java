@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, FileContent> files = new TreeMap<>();
     private final Map<String, FileContent> syncedFiles = new TreeMap<>();
     private final List<Consumer<Map<String, FileContent>>> unsyncedOperations = new ArrayList<>();
+    private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long latencyNs;
 
@@ -46,6 +48,24 @@ public final class SimulatedDisk implements Disk {
             modifyDirectory(directory -> directory.put(name, content));
         }
         return new Handle(getContent(name));
+    }
+
+    @Override
+    public Optional<DiskFile> openReadOnly(String name) {
+        return Optional.ofNullable(files.get(name)).map(Handle::new);
+    }
+
+    @Override
+    public Optional<Disk> findSubdirectory(String name) {
+        return Optional.ofNullable(subdirectories.get(name));
+    }
+
+    /**
+     * Returns the subdirectory {@code name}, and creates it on first use. It is a separate device: it loses power with
+     * this one, but has its own capacity and latency, and is no part of an image or a wipe.
+     */
+    public SimulatedDisk mountSubdirectory(String name) {
+        return subdirectories.computeIfAbsent(name, key -> new SimulatedDisk(simulation, description + "/" + key));
     }
 
     @Override
@@ -131,6 +151,7 @@ public final class SimulatedDisk implements Disk {
         }
         revertDirectory();
         files.values().forEach(content -> content.losePower(random, lossProbability));
+        subdirectories.values().forEach(SimulatedDisk::losePower);
     }
 
     private void revertDirectory() {

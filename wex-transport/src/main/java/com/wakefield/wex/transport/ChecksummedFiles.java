@@ -52,10 +52,10 @@ public final class ChecksummedFiles {
         }
     }
 
-    /** Verifies the file {@code name}, and parses it only if it is intact. */
+    /** Verifies the file {@code name}, and parses it only if it exists and is intact. */
     public static <T> Optional<T> read(Disk disk, String name, ContentReader<T> reader) {
-        try (DiskFile file = disk.open(name)) {
-            if (!isIntact(file)) {
+        try (DiskFile file = disk.openReadOnly(name).orElse(null)) {
+            if (file == null || !isIntact(file)) {
                 return Optional.empty();
             }
             InputStream input =

@@ -1,14 +1,21 @@
 package com.wakefield.wex.transport;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
- * A flat directory of files. Any thread may use it. Every method throws {@link java.io.UncheckedIOException} on an I/O
+ * A directory of files. Any thread may use it. Every method throws {@link java.io.UncheckedIOException} on an I/O
  * error, such as a full disk.
  */
 public interface Disk {
     /** Opens the file {@code name} for reading and writing, and creates it if it does not exist. */
     DiskFile open(String name);
+
+    /** Opens the file {@code name} for reading and syncing, if it exists. */
+    Optional<DiskFile> openReadOnly(String name);
+
+    /** Returns the subdirectory {@code name}, if it exists. It may be a link to another device. */
+    Optional<Disk> findSubdirectory(String name);
 
     boolean exists(String name);
 

@@ -89,7 +89,8 @@ public final class NodeCommand implements Callable<Integer> {
         ClusterFile file = ClusterFile.read(getClusterFilePath());
         Path root = dataRoot == null ? file.dataRoot() : dataRoot.toAbsolutePath();
         return new ClusterDirectory(
-                directoryOption.getPath(), new ClusterFile(file.tradingDay(), root, file.settings(), file.nodes()));
+                directoryOption.getPath(),
+                new ClusterFile(file.tradingDay(), root, file.archiveRoot(), file.settings(), file.nodes()));
     }
 
     /** Runs until a signal, or fails once every node has exited: one node's failure must not stop its neighbours. */

@@ -15,7 +15,7 @@ import java.util.function.Function;
 public abstract class CachedLog implements AutoCloseable {
     private static final long NO_DAMAGE = -1;
 
-    private final Disk disk;
+    private final SegmentDirectory directory;
     private final LogKind kind;
     private final LogSizes sizes;
     private final Worker ioWorker;
@@ -27,12 +27,12 @@ public abstract class CachedLog implements AutoCloseable {
     private long damagedPosition = NO_DAMAGE;
 
     CachedLog(Disk disk, LogKind kind, LogSizes sizes, Worker ioWorker) {
-        this.disk = disk;
+        this.directory = SegmentDirectory.scanFiles(disk, kind, sizes);
         this.kind = kind;
         this.sizes = sizes;
         this.ioWorker = ioWorker;
-        this.workerFiles = new SegmentFiles(disk, kind, sizes);
-        this.loopFiles = new SegmentFiles(disk, kind, sizes);
+        this.workerFiles = new SegmentFiles(directory);
+        this.loopFiles = new SegmentFiles(directory);
         this.cache = new RecordBuffer(ByteBuffer.allocateDirect(sizes.cacheLength() + LogRecord.MAX_LENGTH));
     }
 
@@ -46,7 +46,7 @@ public abstract class CachedLog implements AutoCloseable {
 
     /** Returns a separate handle on the files. Any thread may call this. */
     public final SegmentFiles openFiles() {
-        return new SegmentFiles(disk, kind, sizes);
+        return new SegmentFiles(directory);
     }
 
     /** Runs {@code task} on the I/O thread, after all earlier writes, and then {@code onComplete} on the event loop. */
@@ -81,11 +81,20 @@ public abstract class CachedLog implements AutoCloseable {
         return position;
     }
 
+    /** Removes any bytes after the end, so that they cannot be mistaken for records once a snapshot skips past them. */
+    public final void discardBytesAfterEnd() {
+        directory.truncate(endPosition);
+    }
+
     @Override
     public final void close() {
         workerFiles.close();
         loopFiles.close();
         cache.free();
+    }
+
+    final SegmentDirectory getDirectory() {
+        return directory;
     }
 
     final RecordBuffer getCache() {

@@ -29,7 +29,7 @@ public final class Journal extends CachedLog {
             }
         }
         resetEndPosition(index.getEndPosition());
-        preallocator = new SegmentPreallocator(loop, disk, sizes, getEndPosition());
+        preallocator = new SegmentPreallocator(loop, getDirectory(), getEndPosition());
     }
 
     public JournalIndex getIndex() {
@@ -104,15 +104,8 @@ public final class Journal extends CachedLog {
                     "the journal entry at position " + position + " is damaged; restart this replica to repair it"));
         }
         index.removeFrom(removed.getRecord(0));
-        getLoopFiles().truncate(position);
+        getDirectory().truncate(position);
         resetEndPosition(position);
-    }
-
-    /**
-     * Removes any bytes after the end, so that they cannot be mistaken for entries once {@link #skipTo} passes them.
-     */
-    public void discardBytesAfterEnd() {
-        getLoopFiles().truncate(getEndPosition());
     }
 
     /** Continues from a snapshot's {@code laterIndex}. The entries in between are missing until they are repaired. */

@@ -68,6 +68,7 @@ public final class JournalIndex {
         if (entry.getPosition() != endPosition || entry.getPreviousChecksum() != lastChecksum) {
             return false;
         }
+        FormatVersions.checkRecord(entry);
         if (entry.getEpoch() != lastEpoch) {
             addEpoch(entry.getEpoch(), endPosition);
         }

@@ -13,7 +13,8 @@ import java.io.UncheckedIOException;
  * journal that is later shorter than that record is known to be damaged.
  */
 public final class JournalSyncer implements AutoCloseable {
-    private static final String FILE_NAME = "synced-end";
+    public static final String FILE_NAME = "synced-end";
+
     private static final long SYNC_INTERVAL_NS = MILLISECONDS.toNanos(9);
     private static final long SYNC_TIMEOUT_SECONDS = 20;
 
@@ -81,7 +82,10 @@ public final class JournalSyncer implements AutoCloseable {
         syncedPosition = Math.min(syncedPosition, journal.getEndPosition());
         syncingPosition = syncedPosition;
         syncedEnd = JournalEnd.EMPTY;
-        worker.execute(() -> syncedEndFile.write(0, 0));
+        worker.execute(() -> {
+            syncedEndFile.write(0, 0);
+            syncedEndFile.sync();
+        });
     }
 
     @Override

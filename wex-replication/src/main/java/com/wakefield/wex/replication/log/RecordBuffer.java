@@ -42,8 +42,17 @@ public final class RecordBuffer {
      */
     public int load(SegmentFiles files, long position, long limitPosition) {
         int maxLength = (int) Math.max(0, Math.min(buffer.capacity(), limitPosition - position));
-        files.read(byteBuffer.limit(maxLength).position(0), position);
-        return getValidLength(0, byteBuffer.position(), position);
+        int length = readRecords(files, position, maxLength);
+        if (length == 0) {
+            // The open file may have been compressed and recycled, or replaced by a repaired one.
+            files.close();
+            length = readRecords(files, position, maxLength);
+        }
+        // Without a limit, position can be the end of a journal, where a recycled file holds arbitrary payload bytes.
+        if (length > 0 && limitPosition != Long.MAX_VALUE) {
+            FormatVersions.checkRecord(getRecord(0));
+        }
+        return length;
     }
 
     /** Writes {@code length} bytes at {@code offset} to the position that their first record names. */
@@ -80,19 +89,20 @@ public final class RecordBuffer {
         BufferUtil.free(byteBuffer);
     }
 
+    private int readRecords(SegmentFiles files, long position, int maxLength) {
+        files.read(byteBuffer.limit(maxLength).position(0), position);
+        return getValidLength(0, byteBuffer.position(), position);
+    }
+
     private boolean isValid(int offset, int availableLength, long position) {
         if (availableLength < LogRecord.HEADER_LENGTH) {
             return false;
         }
         int length = getRecord(offset).getLength();
-        if (length < LogRecord.HEADER_LENGTH
-                || length > Math.min(availableLength, LogRecord.MAX_LENGTH)
-                || record.getPosition() != position
-                || record.getChecksum() != computeChecksum(offset, length)) {
-            return false;
-        }
-        FormatVersions.check("a log record", record.getFormatVersion(), LogRecord.FORMAT_VERSION);
-        return true;
+        return length >= LogRecord.HEADER_LENGTH
+                && length <= Math.min(availableLength, LogRecord.MAX_LENGTH)
+                && record.getPosition() == position
+                && record.getChecksum() == computeChecksum(offset, length);
     }
 
     private int computeChecksum(int offset, int length) {

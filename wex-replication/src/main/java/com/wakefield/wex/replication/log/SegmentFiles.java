@@ -6,39 +6,46 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's access to a log on disk: a byte stream cut into files of equal length, each named after its first
- * position. A record can span two files. Any range can be missing, and can be written later in place.
+ * One thread's access to a log on disk: a byte stream cut into segments of equal length, each named after its first
+ * position. A record can span two segments. Any range can be missing, and can be written later in place. Whether a
+ * segment is raw, compressed or archived is transparent, even while another thread or process changes that.
  */
 public final class SegmentFiles implements AutoCloseable {
-    private final Disk disk;
-    private final LogKind kind;
+    private static final long NO_SEGMENT = -1;
+
+    private final SegmentDirectory directory;
     private final int segmentLength;
-    private @Nullable DiskFile openFile;
-    private long openFilePosition;
-    private long linkedSegmentPosition = -1;
+    private @Nullable DiskFile rawFile;
+    private @Nullable CompressedSegment compressedSegment;
+    private boolean writable;
+    private long openSegmentPosition = NO_SEGMENT;
+    private long transitionCountAtOpen;
+    private long linkedSegmentPosition = NO_SEGMENT;
 
+    /** Opens a log for reading. The replica that owns it may be running. */
     public SegmentFiles(Disk disk, LogKind kind, LogSizes sizes) {
-        this.disk = disk;
-        this.kind = kind;
-        this.segmentLength = sizes.segmentLength();
+        this(new SegmentDirectory(disk, kind, sizes));
     }
 
-    /** Returns the name of the file that holds {@code position}. */
-    String getFileName(long position) {
-        return getFilePrefix() + HexFormat.of().toHexDigits(getSegmentPosition(position)) + ".log";
+    SegmentFiles(SegmentDirectory directory) {
+        this.directory = directory;
+        this.segmentLength = directory.getSegmentLength();
     }
 
-    /** Fills {@code destination} from {@code position}, up to the first byte that no file holds. */
+    /**
+     * Fills {@code destination} from {@code position}, up to the first byte that no file holds. An open raw file can be
+     * recycled as another segment, so a caller that gets invalid records must {@link #close} and read once more.
+     */
     void read(ByteBuffer destination, long position) {
         long nextPosition = position;
-        while (destination.hasRemaining() && (isOpen(nextPosition) || disk.exists(getFileName(nextPosition)))) {
+        while (destination.hasRemaining()) {
             int limit = limitToSegment(destination, nextPosition);
             int expectedLength = destination.remaining();
-            int length = open(nextPosition).read(destination, nextPosition % segmentLength);
+            int length = readSegment(destination, nextPosition);
             destination.limit(limit);
             if (length < expectedLength) {
                 return;
@@ -50,59 +57,64 @@ public final class SegmentFiles implements AutoCloseable {
     void write(ByteBuffer source, long position) {
         long nextPosition = position;
         while (source.hasRemaining()) {
+            if (!isOpen(nextPosition) || !writable) {
+                selectSegment(nextPosition);
+                rawFile = directory.openWritable(openSegmentPosition);
+                writable = true;
+            }
             int limit = limitToSegment(source, nextPosition);
             int length = source.remaining();
-            open(nextPosition).write(source, nextPosition % segmentLength);
+            requireNonNull(rawFile).write(source, nextPosition % segmentLength);
             source.limit(limit);
             nextPosition += length;
         }
     }
 
-    /** Makes the existing files of a range, and their directory entries, survive a power loss. */
+    /**
+     * Makes the raw files of a range, and their directory entries, survive a power loss. Compressed files already do.
+     */
     public void sync(long startPosition, long endPosition) {
+        boolean skippedSegment = false;
         long lastSegmentPosition = linkedSegmentPosition;
-        for (long position = getSegmentPosition(startPosition); position < endPosition; position += segmentLength) {
-            if (isOpen(position) || disk.exists(getFileName(position))) {
-                open(position).sync();
+        for (long position = directory.getSegmentPosition(startPosition);
+                position < endPosition;
+                position += segmentLength) {
+            if (!isOpen(position) || rawFile == null) {
+                openRawFile(position);
+            }
+            if (rawFile != null) {
+                rawFile.sync();
                 lastSegmentPosition = position;
+            } else {
+                skippedSegment = true;
             }
         }
-        if (lastSegmentPosition != linkedSegmentPosition) {
-            disk.syncDirectory();
+        // If the removal of an unsynced raw file were undone, that file would hide the compressed one.
+        if (skippedSegment || lastSegmentPosition != linkedSegmentPosition) {
+            directory.getDisk().syncDirectory();
             linkedSegmentPosition = lastSegmentPosition;
         }
     }
 
-    /**
-     * Durably removes all bytes from {@code position}. Files are emptied, not deleted: other threads may have them
-     * open.
-     */
-    public void truncate(long position) {
-        String firstName = getFileName(position);
-        for (String name : disk.listFiles()) {
-            if (name.startsWith(getFilePrefix()) && name.compareTo(firstName) >= 0) {
-                try (DiskFile file = disk.open(name)) {
-                    file.truncate(name.equals(firstName) ? position % segmentLength : 0);
-                    file.sync();
-                }
-            }
-        }
-    }
-
+    /** Closes the open file. A later access opens it again. */
     @Override
     public void close() {
-        if (openFile != null) {
-            openFile.close();
-            openFile = null;
+        CloseHelper.closeAll(rawFile, compressedSegment);
+        rawFile = null;
+        compressedSegment = null;
+        writable = false;
+    }
+
+    private int readSegment(ByteBuffer destination, long position) {
+        if (!isOpen(position)) {
+            openRawFile(position);
+            compressedSegment = rawFile == null ? directory.openCompressed(openSegmentPosition) : null;
         }
-    }
-
-    private String getFilePrefix() {
-        return kind == LogKind.JOURNAL ? "journal-" : "output-";
-    }
-
-    private long getSegmentPosition(long position) {
-        return position - position % segmentLength;
+        int segmentOffset = (int) (position - openSegmentPosition);
+        if (rawFile != null) {
+            return rawFile.read(destination, segmentOffset);
+        }
+        return compressedSegment == null ? 0 : compressedSegment.read(destination, segmentOffset);
     }
 
     /** Lowers the limit of {@code buffer} to the end of the segment, and returns the previous limit. */
@@ -113,15 +125,20 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     private boolean isOpen(long position) {
-        return openFile != null && openFilePosition == getSegmentPosition(position);
+        return (rawFile != null || compressedSegment != null)
+                && openSegmentPosition == directory.getSegmentPosition(position)
+                && (!directory.mayBeCompressed(position) || transitionCountAtOpen == directory.getTransitionCount());
     }
 
-    private DiskFile open(long position) {
-        if (!isOpen(position)) {
-            close();
-            openFile = disk.open(getFileName(position));
-            openFilePosition = getSegmentPosition(position);
-        }
-        return requireNonNull(openFile);
+    private void selectSegment(long position) {
+        close();
+        openSegmentPosition = directory.getSegmentPosition(position);
+        transitionCountAtOpen = directory.getTransitionCount();
+    }
+
+    private void openRawFile(long position) {
+        selectSegment(position);
+        rawFile =
+                directory.getDisk().openReadOnly(directory.getRawName(position)).orElse(null);
     }
 }

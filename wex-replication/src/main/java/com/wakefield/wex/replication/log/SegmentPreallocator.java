@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication.log;
 
-import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;
@@ -8,30 +7,41 @@ import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 
 /**
- * Fills the journal's next segment with zeros in the background. Appends then allocate neither disk blocks nor page
- * cache, and a sync has no metadata to write.
+ * Prepares the journal's next segment in the background. Appends then allocate neither disk blocks nor page cache, and
+ * a sync has no metadata to write. It recycles the raw file of a compressed segment, whose old records are invalid at
+ * any other position, or else fills a new file with zeros.
  */
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
+    private static final String RECYCLED_FILE_NAME = "recycled-segment.tmp";
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
 
     private final Disk disk;
-    private final SegmentFiles files;
+    private final SegmentDirectory directory;
     private final int segmentLength;
     private final Worker worker;
     private long endPosition;
     private long nextCheckPosition;
 
-    SegmentPreallocator(EventLoop loop, Disk disk, LogSizes sizes, long endPosition) {
-        this.disk = disk;
-        this.files = new SegmentFiles(disk, LogKind.JOURNAL, sizes);
-        this.segmentLength = sizes.segmentLength();
+    SegmentPreallocator(EventLoop loop, SegmentDirectory directory, long endPosition) {
+        this.disk = directory.getDisk();
+        this.directory = directory;
+        this.segmentLength = directory.getSegmentLength();
         this.worker = loop.createWorker("journal-preallocator");
-        if (!disk.exists(files.getFileName(endPosition))) {
+        // A power loss can undo the renaming of a spare file that entries were then written to.
+        disk.delete(SPARE_FILE_NAME);
+        if (isMissing(endPosition)) {
             writeSpareFile();
             renameSpareFile(endPosition);
         }
         onAppended(endPosition);
+    }
+
+    /** Takes the raw file {@code name} for recycling, unless another is waiting. This blocks on the disk. */
+    static void offerFile(Disk disk, String name) {
+        if (disk.exists(name) && !disk.exists(RECYCLED_FILE_NAME)) {
+            disk.rename(name, RECYCLED_FILE_NAME);
+        }
     }
 
     void onAppended(long newEndPosition) {
@@ -43,9 +53,14 @@ final class SegmentPreallocator {
     }
 
     private void writeSpareFile() {
+        if (disk.exists(RECYCLED_FILE_NAME)) {
+            disk.rename(RECYCLED_FILE_NAME, SPARE_FILE_NAME);
+            // A power loss must not restore the file's earlier name once it is overwritten.
+            disk.syncDirectory();
+        }
         ByteBuffer zeros = ZEROS.duplicate();
         try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
-            for (int fileOffset = 0; fileOffset < segmentLength; fileOffset += zeros.capacity()) {
+            for (int fileOffset = (int) file.getSize(); fileOffset < segmentLength; fileOffset += zeros.capacity()) {
                 file.write(zeros.position(0).limit(Math.min(zeros.capacity(), segmentLength - fileOffset)), fileOffset);
             }
             file.sync();
@@ -59,9 +74,12 @@ final class SegmentPreallocator {
     }
 
     private void renameSpareFile(long position) {
-        String name = files.getFileName(position);
-        if (!disk.exists(name)) {
-            disk.rename(SPARE_FILE_NAME, name);
+        if (isMissing(position)) {
+            disk.rename(SPARE_FILE_NAME, directory.getRawName(position));
         }
+    }
+
+    private boolean isMissing(long position) {
+        return !directory.mayBeCompressed(position) && !disk.exists(directory.getRawName(position));
     }
 }

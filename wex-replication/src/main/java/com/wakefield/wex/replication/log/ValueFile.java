@@ -11,6 +11,7 @@ import java.util.zip.CRC32C;
  */
 public final class ValueFile implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
+    private static final int SECTOR_LENGTH = 512;
     private static final int HEADER_LENGTH = 2 * Integer.BYTES;
 
     private final DiskFile file;
@@ -22,17 +23,17 @@ public final class ValueFile implements AutoCloseable {
 
     public static long[] read(Disk disk, String name, int valueCount) {
         long[] values = new long[valueCount];
-        if (disk.exists(name)) {
-            ByteBuffer bytes = ByteBuffer.allocate(HEADER_LENGTH + valueCount * Long.BYTES);
-            try (DiskFile file = disk.open(name)) {
-                file.read(bytes, 0);
-            }
-            if (bytes.getInt(0) == computeChecksum(bytes)) {
-                FormatVersions.check(name, bytes.getInt(Integer.BYTES), FORMAT_VERSION);
-                bytes.position(HEADER_LENGTH).asLongBuffer().get(values);
-            }
+        ByteBuffer bytes = readBytes(disk, name);
+        if (isIntact(bytes)) {
+            FormatVersions.check(name, bytes.getInt(Integer.BYTES), FORMAT_VERSION);
+            bytes.position(HEADER_LENGTH).asLongBuffer().get(values);
         }
         return values;
+    }
+
+    public static boolean isDamaged(Disk disk, String name) {
+        ByteBuffer bytes = readBytes(disk, name);
+        return bytes.hasRemaining() && !isIntact(bytes);
     }
 
     public void write(long... values) {
@@ -51,6 +52,20 @@ public final class ValueFile implements AutoCloseable {
     @Override
     public void close() {
         file.close();
+    }
+
+    private static ByteBuffer readBytes(Disk disk, String name) {
+        ByteBuffer bytes = ByteBuffer.allocate(SECTOR_LENGTH);
+        disk.openReadOnly(name).ifPresent(file -> {
+            try (file) {
+                file.read(bytes, 0);
+            }
+        });
+        return bytes.flip();
+    }
+
+    private static boolean isIntact(ByteBuffer bytes) {
+        return bytes.limit() >= HEADER_LENGTH && bytes.getInt(0) == computeChecksum(bytes);
     }
 
     private static int computeChecksum(ByteBuffer bytes) {

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A directory of the file system. */
@@ -20,7 +22,10 @@ public final class FileSystemDisk implements Disk {
     public FileSystemDisk(Path directory) {
         this.directory = directory;
         try {
-            Files.createDirectories(directory);
+            // Before Java 20, createDirectories can refuse a symbolic link to a directory.
+            if (!Files.isDirectory(directory)) {
+                Files.createDirectories(directory);
+            }
         } catch (IOException e) {
             throw describeFailure("create", directory, e);
         }
@@ -28,7 +33,30 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public DiskFile open(String name) {
-        return new FileSystemFile(directory.resolve(name));
+        Path path = directory.resolve(name);
+        try {
+            return new FileSystemFile(
+                    path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw describeFailure("open", path, e);
+        }
+    }
+
+    @Override
+    public Optional<DiskFile> openReadOnly(String name) {
+        Path path = directory.resolve(name);
+        try {
+            return Optional.of(new FileSystemFile(path, StandardOpenOption.READ));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw describeFailure("open", path, e);
+        }
+    }
+
+    @Override
+    public Optional<Disk> findSubdirectory(String name) {
+        return Optional.of(directory.resolve(name)).filter(Files::isDirectory).map(FileSystemDisk::new);
     }
 
     @Override

@@ -4,8 +4,8 @@ import com.wakefield.wex.transport.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.agrona.CloseHelper;
 
 /** A file of a {@link FileSystemDisk}. */
@@ -13,14 +13,9 @@ final class FileSystemFile implements DiskFile {
     private final Path path;
     private final FileChannel channel;
 
-    FileSystemFile(Path path) {
+    FileSystemFile(Path path, OpenOption... options) throws IOException {
         this.path = path;
-        try {
-            channel = FileChannel.open(
-                    path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-        } catch (IOException e) {
-            throw FileSystemDisk.describeFailure("open", path, e);
-        }
+        this.channel = FileChannel.open(path, options);
     }
 
     @Override

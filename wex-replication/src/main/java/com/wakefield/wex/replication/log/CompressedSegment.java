@@ -1,0 +1,91 @@
+package com.wakefield.wex.replication.log;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.wakefield.wex.transport.DiskFile;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's random access to a compressed segment. A read decompresses only the blocks that it overlaps. */
+final class CompressedSegment implements AutoCloseable {
+    private static final int NO_BLOCK = -1;
+
+    private final DiskFile file;
+    private final BlockIndex index;
+    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+    private final byte[] block;
+    private final byte[] frame;
+    private int loadedBlockNumber = NO_BLOCK;
+    private int loadedLength;
+
+    private CompressedSegment(DiskFile file, BlockIndex index, int segmentLength) {
+        this.file = file;
+        this.index = index;
+        this.block = new byte[Math.min(segmentLength, BlockIndex.BLOCK_LENGTH)];
+        this.frame = new byte[(int) Zstd.compressBound(block.length)];
+    }
+
+    /** Takes ownership of {@code file}. Returns null if its index is damaged. */
+    static @Nullable CompressedSegment open(DiskFile file, long segmentPosition, int segmentLength) {
+        BlockIndex index = null;
+        try {
+            index = BlockIndex.readFrom(file, segmentPosition, segmentLength);
+            return index == null ? null : new CompressedSegment(file, index, segmentLength);
+        } finally {
+            if (index == null) {
+                file.close();
+            }
+        }
+    }
+
+    /** Returns the position of the record that holds the first byte of the next segment. */
+    long getNextRecordPosition() {
+        return index.getNextRecordPosition();
+    }
+
+    /** Fills {@code destination} from {@code segmentOffset}, up to the first damaged block. Returns the length read. */
+    int read(ByteBuffer destination, int segmentOffset) {
+        int offset = segmentOffset;
+        while (destination.hasRemaining()) {
+            int blockOffset = offset % BlockIndex.BLOCK_LENGTH;
+            int length = Math.min(destination.remaining(), loadBlock(offset / BlockIndex.BLOCK_LENGTH) - blockOffset);
+            if (length <= 0) {
+                break;
+            }
+            destination.put(block, blockOffset, length);
+            offset += length;
+        }
+        return offset - segmentOffset;
+    }
+
+    /** Writes the raw segment to {@code target}, leaving a gap for each damaged block. */
+    void copyIntactBlocks(DiskFile target) {
+        for (int blockNumber = 0; blockNumber < index.getBlockCount(); blockNumber++) {
+            target.write(
+                    ByteBuffer.wrap(block, 0, loadBlock(blockNumber)), (long) blockNumber * BlockIndex.BLOCK_LENGTH);
+        }
+    }
+
+    @Override
+    public void close() {
+        decompressor.close();
+        file.close();
+    }
+
+    /** Returns the uncompressed length of the block, or 0 if it is damaged. */
+    private int loadBlock(int blockNumber) {
+        if (blockNumber != loadedBlockNumber) {
+            int fileOffset = index.getStartOffset(blockNumber);
+            int frameLength =
+                    file.read(ByteBuffer.wrap(frame, 0, index.getEndOffset(blockNumber) - fileOffset), fileOffset);
+            try {
+                loadedLength = decompressor.decompressByteArray(block, 0, block.length, frame, 0, frameLength);
+            } catch (ZstdException e) {
+                loadedLength = 0;
+            }
+            loadedBlockNumber = blockNumber;
+        }
+        return loadedLength;
+    }
+}

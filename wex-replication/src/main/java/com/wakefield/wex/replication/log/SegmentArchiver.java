@@ -1,0 +1,67 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves compressed segments to the archive subdirectory, if there is one. It is usually on another device, so a move is
+ * a copy and a deletion. A failure leaves the segment in the data directory and does not stop the replica.
+ */
+public final class SegmentArchiver {
+    /** The name of the archive, or of a symbolic link to it, in a replica's data directory. */
+    public static final String DIRECTORY_NAME = "archive";
+
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
+
+    private final SegmentDirectory directory;
+
+    SegmentArchiver(SegmentDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** Moves the first compressed segment that starts before {@code limitPosition}. Returns whether it moved one. */
+    boolean moveSegment(long limitPosition) {
+        Optional<Disk> archive = directory.findArchive();
+        if (archive.isEmpty()) {
+            return false;
+        }
+        long segmentPosition = directory
+                .listCompressedSegments(directory.getDisk())
+                .findFirst()
+                .orElse(limitPosition);
+        if (segmentPosition >= limitPosition) {
+            return false;
+        }
+        String name = directory.getCompressedName(segmentPosition);
+        try {
+            directory.getDisk().openReadOnly(name).ifPresent(source -> moveFile(source, name, archive.get()));
+            return true;
+        } catch (UncheckedIOException e) {
+            LOG.warn(
+                    "cannot move {} to {}, so it stays in the data directory: {}", name, archive.get(), e.getMessage());
+            return false;
+        }
+    }
+
+    private void moveFile(DiskFile source, String name, Disk archive) {
+        String temporaryName = directory.getTemporaryName("archiving");
+        try (source;
+                DiskFile target = archive.open(temporaryName)) {
+            ByteBuffer chunk = ByteBuffer.allocate(BlockIndex.BLOCK_LENGTH);
+            for (long fileOffset = 0; source.read(chunk.clear(), fileOffset) > 0; fileOffset += chunk.limit()) {
+                target.write(chunk.flip(), fileOffset);
+            }
+            target.truncate(source.getSize());
+            target.sync();
+        }
+        archive.rename(temporaryName, name);
+        archive.syncDirectory();
+        directory.getDisk().delete(name);
+        LOG.debug("moved {} to the archive", name);
+    }
+}

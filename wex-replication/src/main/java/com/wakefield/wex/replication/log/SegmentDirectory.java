@@ -1,0 +1,192 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment files of one log, shared by all threads of a process. A segment is raw, compressed, or compressed and in
+ * the archive subdirectory. If it exists in several forms, the first of these counts. Every transition makes the new
+ * form durable before it removes the old one.
+ */
+final class SegmentDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+    private static final String RAW_SUFFIX = ".log";
+    private static final String COMPRESSED_SUFFIX = ".log.zst";
+    private static final Pattern SEGMENT_NAME = Pattern.compile("([a-z]+)-([0-9a-f]{16})(.*)");
+
+    private final Disk disk;
+    private final String logName;
+    private final int segmentLength;
+    private final AtomicLong compressedEndPosition = new AtomicLong();
+    private final AtomicLong transitionCount = new AtomicLong();
+
+    SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
+        this.disk = disk;
+        this.logName = kind == LogKind.JOURNAL ? "journal" : "output";
+        this.segmentLength = sizes.segmentLength();
+    }
+
+    /** Lists the files, so that later writes at the end of the log need not access the archive. */
+    static SegmentDirectory scanFiles(Disk disk, LogKind kind, LogSizes sizes) {
+        SegmentDirectory directory = new SegmentDirectory(disk, kind, sizes);
+        for (Disk location : directory.getLocations()) {
+            directory.listCompressedSegments(location).forEach(directory::recordTransition);
+        }
+        return directory;
+    }
+
+    Disk getDisk() {
+        return disk;
+    }
+
+    Optional<Disk> findArchive() {
+        return disk.findSubdirectory(SegmentArchiver.DIRECTORY_NAME);
+    }
+
+    int getSegmentLength() {
+        return segmentLength;
+    }
+
+    long getSegmentPosition(long position) {
+        return position - position % segmentLength;
+    }
+
+    /** Returns the name of the raw file that holds {@code position}. */
+    String getRawName(long position) {
+        return getBaseName(position) + RAW_SUFFIX;
+    }
+
+    String getCompressedName(long position) {
+        return getBaseName(position) + COMPRESSED_SUFFIX;
+    }
+
+    String getTemporaryName(String operation) {
+        return operation + "-" + logName + ".tmp";
+    }
+
+    /** Returns the first positions of the raw segments, in ascending order. */
+    LongStream listRawSegments() {
+        return listSegments(disk, RAW_SUFFIX);
+    }
+
+    LongStream listCompressedSegments(Disk location) {
+        return listSegments(location, COMPRESSED_SUFFIX);
+    }
+
+    long getCompressedEndPosition() {
+        return compressedEndPosition.get();
+    }
+
+    /** Returns false if the segment that holds {@code position} certainly has no compressed form. */
+    boolean mayBeCompressed(long position) {
+        return position < compressedEndPosition.get();
+    }
+
+    /** Returns a counter that changes when handles on segments that {@link #mayBeCompressed} must be reopened. */
+    long getTransitionCount() {
+        return transitionCount.get();
+    }
+
+    void recordTransition(long segmentPosition) {
+        compressedEndPosition.accumulateAndGet(segmentPosition + segmentLength, Math::max);
+        transitionCount.incrementAndGet();
+    }
+
+    /** Opens the compressed form of a segment, or returns null if no file with an intact index exists. */
+    @Nullable
+    CompressedSegment openCompressed(long segmentPosition) {
+        CompressedSegment local = openCompressed(disk, segmentPosition);
+        return local != null
+                ? local
+                : findArchive()
+                        .map(archive -> openCompressed(archive, segmentPosition))
+                        .orElse(null);
+    }
+
+    private @Nullable CompressedSegment openCompressed(Disk location, long segmentPosition) {
+        return location.openReadOnly(getCompressedName(segmentPosition))
+                .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength))
+                .orElse(null);
+    }
+
+    /**
+     * Opens the raw form of a segment for writing. A compressed segment is decompressed first; only repair does that.
+     */
+    DiskFile openWritable(long segmentPosition) {
+        if (mayBeCompressed(segmentPosition) && !disk.exists(getRawName(segmentPosition))) {
+            decompressSegment(segmentPosition);
+        }
+        return disk.open(getRawName(segmentPosition));
+    }
+
+    /** Durably removes all bytes from {@code position}. Raw files are emptied: other threads may have them open. */
+    void truncate(long position) {
+        long firstSegmentPosition = getSegmentPosition(position);
+        if (mayBeCompressed(position)) {
+            if (position > firstSegmentPosition) {
+                decompressSegment(firstSegmentPosition);
+            }
+            for (Disk location : getLocations()) {
+                listCompressedSegments(location)
+                        .filter(segmentPosition -> segmentPosition >= firstSegmentPosition)
+                        .forEach(segmentPosition -> location.delete(getCompressedName(segmentPosition)));
+                location.syncDirectory();
+            }
+            recordTransition(firstSegmentPosition);
+        }
+        listRawSegments()
+                .filter(segmentPosition -> segmentPosition >= firstSegmentPosition)
+                .forEach(segmentPosition -> {
+                    try (DiskFile file = disk.open(getRawName(segmentPosition))) {
+                        file.truncate(Math.max(0, position - segmentPosition));
+                        file.sync();
+                    }
+                });
+    }
+
+    private synchronized void decompressSegment(long segmentPosition) {
+        try (CompressedSegment segment = openCompressed(segmentPosition)) {
+            if (segment == null || disk.exists(getRawName(segmentPosition))) {
+                return;
+            }
+            LOG.info("decompressing {} to modify it", getCompressedName(segmentPosition));
+            String temporaryName = getTemporaryName("decompressing");
+            disk.delete(temporaryName);
+            try (DiskFile file = disk.open(temporaryName)) {
+                segment.copyIntactBlocks(file);
+                file.sync();
+            }
+            disk.rename(temporaryName, getRawName(segmentPosition));
+            disk.syncDirectory();
+            recordTransition(segmentPosition);
+        }
+    }
+
+    private List<Disk> getLocations() {
+        return Stream.concat(Stream.of(disk), findArchive().stream()).toList();
+    }
+
+    private String getBaseName(long position) {
+        return logName + "-" + HexFormat.of().toHexDigits(getSegmentPosition(position));
+    }
+
+    private LongStream listSegments(Disk location, String suffix) {
+        return location.listFiles().stream()
+                .map(SEGMENT_NAME::matcher)
+                .filter(name -> name.matches()
+                        && name.group(1).equals(logName)
+                        && name.group(3).equals(suffix))
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.group(2)));
+    }
+}
