@@ -7,6 +7,7 @@ import com.wakefield.wex.cli.check.CheckCommand;
 import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
 import com.wakefield.wex.cli.history.HistoryCommand;
+import com.wakefield.wex.cli.journal.JournalCommand;
 import com.wakefield.wex.cli.load.LoadCommand;
 import com.wakefield.wex.cli.load.SummaryCommand;
 import com.wakefield.wex.cli.order.OrderCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             CheckCommand.class,
             HistoryCommand.class,
             ChaosCommand.class,
+            JournalCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Wex {

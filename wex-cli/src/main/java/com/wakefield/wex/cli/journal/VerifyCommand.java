@@ -1,0 +1,43 @@
+package com.wakefield.wex.cli.journal;
+
+import com.wakefield.wex.replication.StorageVerifier;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Disk;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code wex journal verify}. */
+@Command(
+        name = "verify",
+        description = "Verifies the journal, the output log and the snapshots. Exits with status 1 on damage.")
+final class VerifyCommand implements Runnable {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ReplicaSelection selection;
+
+    @Override
+    public void run() {
+        PrintWriter output = spec.commandLine().getOut();
+        List<String> damagedSubjects = new ArrayList<>();
+        for (Disk disk : selection.openDisks()) {
+            output.println(disk);
+            for (StorageVerifier.Finding finding : StorageVerifier.verifyDirectory(disk, LogSizes.DEFAULTS)) {
+                output.println("  " + finding.subject() + ": " + finding.description());
+                if (finding.damaged()) {
+                    damagedSubjects.add(finding.subject() + " in " + disk);
+                }
+            }
+        }
+        if (!damagedSubjects.isEmpty()) {
+            throw new IllegalStateException("damaged: " + String.join(", ", damagedSubjects)
+                    + "; a restarted replica repairs its logs from its peers");
+        }
+    }
+}

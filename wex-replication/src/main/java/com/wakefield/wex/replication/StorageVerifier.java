@@ -1,0 +1,56 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.replication.log.JournalSyncer;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.transport.ChecksummedFiles;
+import com.wakefield.wex.transport.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Verifies everything in a replica's data directory without modifying it. The replica may be running. */
+public final class StorageVerifier {
+    /** The state of one log or file. */
+    public record Finding(String subject, boolean damaged, String description) {}
+
+    private StorageVerifier() {}
+
+    public static List<Finding> verifyDirectory(Disk disk, LogSizes sizes) {
+        List<Finding> findings = new ArrayList<>();
+        long journalPosition = 0;
+        long outputPosition = 0;
+        for (String name : SnapshotStore.listNewestFirst(disk)) {
+            Optional<SnapshotStore.Header> header =
+                    ChecksummedFiles.read(disk, name, input -> SnapshotStore.readHeader(name, input));
+            if (header.isPresent()) {
+                journalPosition =
+                        Math.max(journalPosition, header.get().journalIndex().getEndPosition());
+                outputPosition = Math.max(outputPosition, header.get().outputPosition());
+            }
+            if (disk.exists(name)) {
+                findings.add(describeFile(name, header.isEmpty()));
+            }
+        }
+        for (String name : List.of(ReplicaState.FILE_NAME, JournalSyncer.FILE_NAME)) {
+            if (disk.exists(name)) {
+                findings.add(describeFile(name, ValueFile.isDamaged(disk, name)));
+            }
+        }
+        findings.add(describeLog(
+                "journal", LogVerifier.verifyJournal(disk, sizes, Long.MAX_VALUE, entry -> {}), journalPosition));
+        findings.add(describeLog("output log", LogVerifier.verifyOutputLog(disk, sizes), outputPosition));
+        return findings;
+    }
+
+    private static Finding describeFile(String name, boolean damaged) {
+        return new Finding(name, damaged, damaged ? "damaged: its checksum is wrong" : "intact");
+    }
+
+    private static Finding describeLog(String subject, LogVerifier.Result result, long snapshotPosition) {
+        LogVerifier.Result combined = new LogVerifier.Result(
+                result.recordCount(), result.intactPosition(), Math.max(result.expectedPosition(), snapshotPosition));
+        return new Finding(subject, combined.isDamaged(), combined.toString());
+    }
+}

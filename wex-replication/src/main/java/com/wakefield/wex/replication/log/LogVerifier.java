@@ -1,0 +1,87 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.transport.Disk;
+import java.util.function.Consumer;
+
+/** Reads a whole log on the calling thread, and tells damage from its end. The replica may be running. */
+public final class LogVerifier {
+    /**
+     * The outcome for one log.
+     *
+     * @param intactPosition the end of the consecutive intact records from position 0
+     * @param expectedPosition a position that the log is known to have reached
+     */
+    public record Result(long recordCount, long intactPosition, long expectedPosition) {
+        public boolean isDamaged() {
+            return intactPosition < expectedPosition;
+        }
+
+        @Override
+        public String toString() {
+            return isDamaged()
+                    ? "damaged or missing at position " + intactPosition + "; expected records up to at least position "
+                            + expectedPosition
+                    : recordCount + " intact records, ending at position " + intactPosition;
+        }
+    }
+
+    private LogVerifier() {}
+
+    /** Returns whether {@code disk} is the data directory of a replica that has run. */
+    public static boolean hasJournal(Disk disk, LogSizes sizes) {
+        return disk.exists(JournalSyncer.FILE_NAME)
+                || new SegmentDirectory(disk, LogKind.JOURNAL, sizes)
+                        .listRawSegments()
+                        .findAny()
+                        .isPresent();
+    }
+
+    /** Verifies checksums and their chain, and passes each entry that starts before {@code limitPosition} on. */
+    public static Result verifyJournal(Disk disk, LogSizes sizes, long limitPosition, Consumer<LogRecord> consumer) {
+        long expectedPosition =
+                Math.max(JournalSyncer.readSyncedEnd(disk).position(), findCompressedEnd(disk, LogKind.JOURNAL, sizes));
+        long entryCount = 0;
+        try (JournalReader reader = new JournalReader(disk, sizes)) {
+            for (LogRecord entry = reader.readEntry();
+                    entry != null && entry.getPosition() < limitPosition;
+                    entry = reader.readEntry()) {
+                consumer.accept(entry);
+                entryCount++;
+            }
+            return new Result(entryCount, reader.getPosition(), Math.min(expectedPosition, limitPosition));
+        }
+    }
+
+    /** Verifies checksums. The output log has no record of its end, so a later intact record also proves damage. */
+    public static Result verifyOutputLog(Disk disk, LogSizes sizes) {
+        long expectedPosition = findCompressedEnd(disk, LogKind.OUTPUT, sizes);
+        RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+        long recordCount = 0;
+        long position = 0;
+        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+            int length;
+            do {
+                length = batch.load(files, position, position + RecordBuffer.BATCH_LENGTH);
+                for (int offset = 0;
+                        offset < length;
+                        offset += batch.getRecord(offset).getLength()) {
+                    recordCount++;
+                }
+                position += length;
+            } while (length > 0);
+        }
+        for (int offset = 1; offset < RecordBuffer.BATCH_LENGTH; offset++) {
+            if (batch.getValidLength(offset, RecordBuffer.BATCH_LENGTH - offset, position + offset) > 0) {
+                return new Result(recordCount, position, Math.max(expectedPosition, position + offset));
+            }
+        }
+        return new Result(recordCount, position, expectedPosition);
+    }
+
+    /** Returns a lower bound of the end of the whole records in compressed segments. */
+    private static long findCompressedEnd(Disk disk, LogKind kind, LogSizes sizes) {
+        return SegmentDirectory.scanFiles(disk, kind, sizes).getCompressedEndPosition() - LogRecord.MAX_LENGTH;
+    }
+}
