@@ -42,11 +42,12 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private final LoginInputDecoder loginInput = new LoginInputDecoder();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
     private final Frame entryInput = new Frame();
-    private final InputHandler entryInputHandler = (timestampNs, input) -> queueOrApplyInput(input);
+    private final InputHandler entryInputHandler = this::onEntryInput;
     private final ReportWriter reports;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
     private final RequestQueue requests;
+    private InputHandler controlInputListener = (timestampNs, input) -> {};
     private boolean isClosed;
 
     public MatchingEngine(ReportListener listener) {
@@ -73,9 +74,13 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     /**
      * Applies each input of a journal entry. The reports are those of {@link #onInput}, but large books are faster this
      * way.
+     *
+     * @param controlInputListener gets each input other than an {@code OrderInput}, once it and all earlier inputs have
+     *     been applied. Only a {@code LinkProgressInput} may be passed ahead of the orders before it.
      */
-    public void onEntry(LogRecord entry) {
+    public void onEntry(LogRecord entry, InputHandler controlInputListener) {
         checkOpen();
+        this.controlInputListener = controlInputListener;
         reports.setTimestampNs(entry.getTimestampNs());
         entry.forEachInput(entryInput, entryInputHandler);
         requests.flush();
@@ -172,6 +177,13 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     public void close() {
         isClosed = true;
         state.close();
+    }
+
+    private void onEntryInput(long timestampNs, Frame input) {
+        queueOrApplyInput(input);
+        if (input.getType() != OrderInputDecoder.TEMPLATE_ID) {
+            controlInputListener.onInput(timestampNs, input);
+        }
     }
 
     private void queueOrApplyInput(Frame input) {

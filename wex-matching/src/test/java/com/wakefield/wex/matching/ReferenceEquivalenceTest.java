@@ -7,6 +7,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.IOException;
 import java.nio.ByteOrder;
@@ -52,13 +53,27 @@ class ReferenceEquivalenceTest {
                 journal.writeInput();
                 if (random.nextInt(100) == 0) {
                     LogRecord entry = builder.finishEntry(index);
-                    entry.forEachInput(new Frame(), reference);
-                    engine.onEntry(entry);
+                    List<Integer> expectedCounts = new ArrayList<>();
+                    List<Integer> actualCounts = new ArrayList<>();
+                    entry.forEachInput(new Frame(), (timestampNs, input) -> {
+                        reference.onInput(timestampNs, input);
+                        recordReportCountAtLogin(input, expectedReports, expectedCounts);
+                    });
+                    engine.onEntry(
+                            entry,
+                            (timestampNs, input) -> recordReportCountAtLogin(input, actualReports, actualCounts));
+                    assertThat(actualCounts).isEqualTo(expectedCounts);
                     assertThat(actualReports).isEqualTo(expectedReports);
                     List.of(actualReports, expectedReports).forEach(List::clear);
                 }
             }
             assertThat(engine.getRestingOrderCount()).isGreaterThanOrEqualTo(RequestPrefetcher.MIN_RESTING_ORDER_COUNT);
+        }
+    }
+
+    private static void recordReportCountAtLogin(Frame input, List<ReportCopy> reports, List<Integer> counts) {
+        if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
+            counts.add(reports.size());
         }
     }
 

@@ -45,7 +45,7 @@ final class WexContender implements Contender {
     @Override
     public long executeBatch() {
         for (int offset = 0; offset < journalLength; offset += entry.getLength()) {
-            engine.onEntry(entry.wrap(journal, offset));
+            engine.onEntry(entry.wrap(journal, offset), (timestampNs, input) -> {});
         }
         inputCount = 0;
         journalLength = 0;
