@@ -13,6 +13,7 @@ import com.wakefield.wex.cli.load.SummaryCommand;
 import com.wakefield.wex.cli.order.OrderCommand;
 import com.wakefield.wex.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -24,8 +25,9 @@ import picocli.CommandLine.ScopeType;
         description = "The trading core of the Wakefield Equities Exchange.",
         version = "wex 0.1.0",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Wex {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -38,20 +40,29 @@ import picocli.CommandLine.ScopeType;
             HistoryCommand.class,
             ChaosCommand.class,
             JournalCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Wex {
+            CommandLine.HelpCommand.class);
+
     private Wex() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Modeling every command by reflection would dominate the start of a node or a status query.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .filter(type -> type != CommandLine.HelpCommand.class)
+                .toList();
+        System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }
 
     /** Returns the parser of all commands. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Wex())
-                .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExecutionExceptionHandler(Wex::reportFailure);
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(new Wex());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Wex::reportFailure);
     }
 
     private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult) {
