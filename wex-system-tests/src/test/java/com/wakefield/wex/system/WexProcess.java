@@ -31,8 +31,8 @@ final class WexProcess {
                     .directory(workingDirectory.toFile())
                     .redirectOutput(outputFile.toFile())
                     .redirectError(errorFile.toFile());
-            // Several clusters share the machine, so no core is free for spinning.
-            builder.environment().put("WEX_JAVA_OPTS", "-Dwex.spin.us=0");
+            // Several short-lived clusters share the machine, so a quick start matters more than latency.
+            builder.environment().put("WEX_JAVA_OPTS", "-Dwex.spin.us=0 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch");
             process = builder.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
