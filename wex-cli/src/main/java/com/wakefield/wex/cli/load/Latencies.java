@@ -1,7 +1,6 @@
 package com.wakefield.wex.cli.load;
 
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.SingleWriterRecorder;
 import org.jspecify.annotations.Nullable;
 
 /** Histograms of microseconds in which a reserved value stands for a busy or unanswered request. */
@@ -15,10 +14,6 @@ final class Latencies {
 
     static Histogram createHistogram() {
         return new Histogram(INFINITE_US, SIGNIFICANT_DIGITS);
-    }
-
-    static SingleWriterRecorder createRecorder() {
-        return new SingleWriterRecorder(INFINITE_US, SIGNIFICANT_DIGITS);
     }
 
     /** Rounds {@code durationNs} up to microseconds, within the finite range of a histogram. */

@@ -72,8 +72,13 @@ final class OpenOrderPool {
 
     private void drawBatch(SplittableRandom random) {
         int batchSize = Math.min(MAX_BATCH_SIZE, 1 + orders.size() / MAX_BATCH_SIZE);
-        while (drawnCount < batchSize) {
-            drawnOrders[drawnCount++] = orders.fastUnorderedRemove(random.nextInt(orders.size()));
+        // The indexes come first, to keep the loop with the loads short enough for the processor to run ahead.
+        for (int index = 0; index < batchSize; index++) {
+            drawnOrders[index] = Math.multiplyHigh(random.nextLong() >>> 1, 2L * (orders.size() - index));
         }
+        for (int index = 0; index < batchSize; index++) {
+            drawnOrders[index] = orders.fastUnorderedRemove((int) drawnOrders[index]);
+        }
+        drawnCount = batchSize;
     }
 }

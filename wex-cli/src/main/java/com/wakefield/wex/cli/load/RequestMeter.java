@@ -2,19 +2,22 @@ package com.wakefield.wex.cli.load;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.SingleWriterRecorder;
+import org.HdrHistogram.WriterReaderPhaser;
 
-/** Times and counts the requests of one thread. Another thread may read the counts and drain the histograms. */
+/** Times and counts the requests of one thread. Another thread may read the interval histograms. */
 @SuppressWarnings("EnumOrdinal") // The ordinals index private arrays.
 final class RequestMeter {
+    private static final long PHASE_POLL_INTERVAL_NS = 100_000;
+
     private final TimeRange peak;
     private final AckGapTracker[] gapTrackers;
-    private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
-    private final SingleWriterRecorder[] recorders = new SingleWriterRecorder[Series.values().length];
-    private final Histogram[] intervalHistograms = new Histogram[Series.values().length];
+    private final long[] counts = new long[Counter.values().length];
+    private final WriterReaderPhaser phaser = new WriterReaderPhaser();
+    private volatile Histogram[] activeHistograms = createHistograms();
+    private Histogram[] intervalHistograms = createHistograms();
     private long startNs;
     private long lastReportNs;
     private long lastPeakSendNs;
@@ -30,10 +33,15 @@ final class RequestMeter {
     RequestMeter(TimeRange peak, List<AckGapTracker> gapTrackers) {
         this.peak = peak;
         this.gapTrackers = gapTrackers.toArray(AckGapTracker[]::new);
-        for (int index = 0; index < recorders.length; index++) {
-            recorders[index] = Latencies.createRecorder();
-            intervalHistograms[index] = recorders[index].getIntervalHistogram();
-        }
+    }
+
+    /** Must enclose the calls that record. Once per loop iteration, it saves two atomic operations per value. */
+    long enterCriticalSection() {
+        return phaser.writerCriticalSectionEnter();
+    }
+
+    void exitCriticalSection(long valueAtEnter) {
+        phaser.writerCriticalSectionExit(valueAtEnter);
     }
 
     /** Returns the monotonic time to which intended send times are relative. */
@@ -55,18 +63,29 @@ final class RequestMeter {
     }
 
     long getCount(Counter counter) {
-        return counts.getOpaque(counter.ordinal());
+        return counts[counter.ordinal()];
     }
 
     long getPendingCount() {
         return getCount(Counter.SENT) - getCount(Counter.ANSWERED) - getCount(Counter.UNANSWERED);
     }
 
-    /** Adds the values of {@code series} since the previous call to {@code target}. */
-    void drainSeries(Series series, Histogram target) {
-        int index = series.ordinal();
-        intervalHistograms[index] = recorders[index].getIntervalHistogram(intervalHistograms[index]);
-        target.add(intervalHistograms[index]);
+    /** Makes the values since the previous call available from {@link #getIntervalHistogram}. */
+    void endInterval() {
+        phaser.readerLock();
+        try {
+            Histogram[] emptyHistograms = intervalHistograms;
+            Arrays.stream(emptyHistograms).forEach(Histogram::reset);
+            intervalHistograms = activeHistograms;
+            activeHistograms = emptyHistograms;
+            phaser.flipPhase(PHASE_POLL_INTERVAL_NS);
+        } finally {
+            phaser.readerUnlock();
+        }
+    }
+
+    Histogram getIntervalHistogram(Series series) {
+        return intervalHistograms[series.ordinal()];
     }
 
     void onSend(boolean measured, long intendedTimeNs, int partition, long nowNs) {
@@ -130,10 +149,16 @@ final class RequestMeter {
     }
 
     private void recordValue(Series series, long valueUs) {
-        recorders[series.ordinal()].recordValue(valueUs);
+        activeHistograms[series.ordinal()].recordValue(valueUs);
+    }
+
+    private static Histogram[] createHistograms() {
+        return Arrays.stream(Series.values())
+                .map(series -> Latencies.createHistogram())
+                .toArray(Histogram[]::new);
     }
 
     private void incrementCount(Counter counter) {
-        counts.setOpaque(counter.ordinal(), counts.getPlain(counter.ordinal()) + 1);
+        counts[counter.ordinal()]++;
     }
 }

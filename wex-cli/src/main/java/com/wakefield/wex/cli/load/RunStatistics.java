@@ -48,16 +48,17 @@ final class RunStatistics {
 
     /** Collects the measurements since the previous sample, and returns them as a line of progress. */
     String takeSample(long elapsedNs) {
+        meters.forEach(RequestMeter::endInterval);
         interval.reset();
-        drainSeries(Series.SEND_LAG);
+        addSeries(Series.SEND_LAG);
         sendLag.add(interval);
         long sentCount = interval.getTotalCount();
         long lagP99Us = interval.getValueAtPercentile(99);
 
         interval.reset();
-        drainSeries(Series.PEAK_CANCELS);
+        addSeries(Series.PEAK_CANCELS);
         cancelLatency.add(interval);
-        drainSeries(Series.PEAK_ORDERS);
+        addSeries(Series.PEAK_ORDERS);
         latency.add(interval);
         if (sentCount > 0 && previousSampleNs + SECOND_NS / 2 < peak.endNs()) {
             closePeakSecond();
@@ -65,7 +66,7 @@ final class RunStatistics {
         peakSecond.add(interval);
         previousSampleNs = elapsedNs;
 
-        drainSeries(Series.OFF_PEAK);
+        addSeries(Series.OFF_PEAK);
         return String.format(
                 Locale.ROOT,
                 "%5.1f s  sent %,9d  busy %,7d  latency us: %s  send lag p99 %d us",
@@ -105,8 +106,8 @@ final class RunStatistics {
                 feed);
     }
 
-    private void drainSeries(Series series) {
-        meters.forEach(meter -> meter.drainSeries(series, interval));
+    private void addSeries(Series series) {
+        meters.forEach(meter -> interval.add(meter.getIntervalHistogram(series)));
     }
 
     private void closePeakSecond() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -29,7 +28,7 @@ final class Sender implements Runnable {
     private final SenderSettings settings;
     private final int partitionCount;
     private final EventLoop loop = new EventLoop(new SystemPlatform());
-    private final HistoryWriter history;
+    private final HistoryRecorder history;
     private final RequestMeter meter;
     private final List<LoadSession> sessions = new ArrayList<>();
     private @Nullable RequestSource source;
@@ -45,7 +44,7 @@ final class Sender implements Runnable {
             ClusterConfig config,
             List<SessionPlan> plans,
             SenderSettings settings,
-            HistoryWriter history,
+            HistoryRecorder history,
             RequestMeter meter) {
         this.settings = settings;
         this.partitionCount = config.getPartitionCount();
@@ -97,7 +96,12 @@ final class Sender implements Runnable {
                 loop) {
             boolean idle = false;
             while (!stopped) {
-                idle = runIteration(idle) == 0;
+                long valueAtEnter = meter.enterCriticalSection();
+                try {
+                    idle = runIteration(idle) == 0;
+                } finally {
+                    meter.exitCriticalSection(valueAtEnter);
+                }
             }
             sessions.forEach(LoadSession::close);
         }

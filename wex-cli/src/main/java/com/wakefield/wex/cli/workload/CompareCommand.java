@@ -2,7 +2,6 @@ package com.wakefield.wex.cli.workload;
 
 import com.wakefield.wex.checker.history.HistoryFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,12 +23,9 @@ final class CompareCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (!Files.isDirectory(outputDirectory)
-                || HistoryFile.findAll(outputDirectory).isEmpty()) {
-            throw new IllegalArgumentException(outputDirectory + " is not an output directory of wex load");
-        }
+
         ExecutionComparison comparison = new ExecutionComparison(workloadDirectory);
-        HistoryFile.findAll(outputDirectory).forEach(comparison::readHistory);
+        HistoryFile.findAtLeastOne(outputDirectory).forEach(comparison::readHistory);
         spec.commandLine()
                 .getOut()
                 .println("reproduced " + comparison.getReproducedCount() + " of " + comparison.getExpectedCount()
