@@ -27,11 +27,15 @@ shared with builds and other clusters. They are single runs, and the load averag
 | First, under a profiler | 35 | 652 ns | 1.25 million/s |
 | With the three changes below | about 130 | 613 ns | 0.78 million/s |
 | The same with transparent huge pages | about 130 | 512 ns | 1.05 million/s |
+| With the three changes | about 60 | 541 ns | 1.29 million/s |
+| The same with transparent huge pages | about 60 | 410 ns | 1.73 million/s |
+| Huge pages, and Agrona's bounds checks off | about 60 | 430 ns | 1.75 million/s |
 
 In the first version's profile, the largest items were compressing the history (about 330 samples), the cache miss on a
 cancel's target (115), and the atomic operations of `SingleWriterRecorder` (70). So a fast sender now passes its messages to a
 second thread, targets are loaded in a loop of their own, and histograms are published once per loop iteration.
-That history took about 48 bytes per request with its answer.
+That history took about 48 bytes per request with its answer. No run had an idle machine, so the gain of these changes is unproven.
+The CPU time includes spinning while the echo gateway is behind.
 
 ## Nasdaq's executions
 
