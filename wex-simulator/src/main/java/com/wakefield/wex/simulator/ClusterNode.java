@@ -95,7 +95,7 @@ final class ClusterNode extends SupervisedProcess {
             dataState = DataState.REPAIRING;
         }
         Runnable invariantCheck = started instanceof ReplicaNode replicaNode
-                ? cluster.getMonitor(config.partition()).createCheck(getName(), replicaNode.getReplica())
+                ? cluster.getMonitor(config.partition()).createCheck(process, replicaNode.getReplica())
                 : () -> {};
         process.setIterationListener(() -> {
             invariantCheck.run();

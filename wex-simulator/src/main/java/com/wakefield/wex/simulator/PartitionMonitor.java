@@ -9,6 +9,7 @@ import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +52,8 @@ final class PartitionMonitor {
         transitionListener = listener;
     }
 
-    /** Returns the check to run after each iteration of the process that has just created {@code replica}. */
-    Runnable createCheck(String name, Replica<?> replica) {
-        return new ReplicaCheck(name, replica);
+    /** Returns the check to run after each iteration of {@code process}, and when it ends. */
+Runnable createCheck(SimulatedProcess process, Replica<?> replica) { return new ReplicaCheck(process, replica);
     }
 
     /** Adds the entries up to {@code end} to the saved journal. They must be in two journal files at this moment. */
@@ -100,14 +100,14 @@ final class PartitionMonitor {
 
     /** The checks of one replica process. */
     private final class ReplicaCheck implements Runnable {
-        private final String name;
+        private final SimulatedProcess process;
+private final String name;
         private final Replica<?> replica;
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
         private long appliedPosition;
 
-        ReplicaCheck(String name, Replica<?> replica) {
-            this.name = name;
+        ReplicaCheck(SimulatedProcess process, Replica<?> replica) { this.process = process; this.name = process.getHost().getName();
             this.replica = replica;
         }
 
@@ -116,7 +116,8 @@ final class PartitionMonitor {
             if (replica.getAppliedPosition() != appliedPosition) {
                 checkAppliedEntries();
             }
-            if (replica.getRole() != role || replica.getEpoch() != epoch) {
+            // A crash can stop a primary between adopting a higher epoch and stepping down.
+if (replica.getRole() != role || (replica.getEpoch() != epoch && process.isAlive())) {
                 role = replica.getRole();
                 epoch = replica.getEpoch();
                 checkSinglePrimary();
