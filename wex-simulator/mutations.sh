@@ -3,8 +3,8 @@
 # Saving entries
 check_mutation acknowledge-from-one-copy PrimaryRole \
   'Math.min(acknowledgedPosition,' 'Math.max(acknowledgedPosition,'
-check_mutation keep-acks-of-an-older-epoch PrimaryRole \
-  'acknowledgedPosition = 0;' ''
+check_mutation save-older-epochs-by-counting BackupRole \
+  'journal.getIndex().isInLastEpoch(state.getEpoch(), sharedPosition)' 'true'
 check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
   'return syncBeforeAck ? syncedPosition' 'return false ? syncedPosition'
 check_mutation skip-directory-sync SegmentFiles \

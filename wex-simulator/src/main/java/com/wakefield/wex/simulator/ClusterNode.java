@@ -128,7 +128,7 @@ final class ClusterNode extends SupervisedProcess {
         };
     }
 
-    /** Within the fault model, a node may stop by itself for only two reasons. */
+    /** Within the fault model, a node may stop by itself only for these reasons. */
     private void onFailure(RuntimeException failure) {
         String message = String.valueOf(failure.getMessage());
         if (message.contains(SimulatedDisk.DISK_FULL_MESSAGE)) {
@@ -137,6 +137,8 @@ final class ClusterNode extends SupervisedProcess {
                 && message.contains("has been replaced")
                 && config.generation() > 1) {
             RunLog.record(getName(), "stopped: the machine has been replaced");
+        } else if (isDamaged() && message.contains("is damaged; restart")) {
+            RunLog.record(getName(), "stopped: cannot truncate at a damaged entry");
         } else {
             throw new AssertionError(getName() + " failed: " + failure, failure);
         }

@@ -17,6 +17,7 @@ enum Fault {
     FULL_DISK(Target.NODE),
     SLOW_DISK(Target.NODE),
     SLOW_WORKERS(Target.NODE),
+    FAILOVER(Target.REPLICA),
     REPLICA_SET_CRASH(Target.REPLICA),
     REPLICA_SET_POWER_LOSS(Target.REPLICA),
     REPLACE_MACHINE(Target.REPLICA),

@@ -12,6 +12,7 @@ import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,7 @@ import java.util.random.RandomGenerator;
 final class FaultInjector {
     private static final long MIN_DURATION_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_DURATION_NS = MILLISECONDS.toNanos(4_000);
-    private static final int BURSTS_PER_FLOOD = 40;
+    private static final int BURSTS_PER_FLOOD = 100;
     private static final int FLOOD_REQUEST_COUNT = 25_000;
 
     private final SimulatedExchange exchange;
@@ -70,6 +71,10 @@ final class FaultInjector {
             case FULL_DISK -> fillDisk(((ClusterNode) target).getDisk());
             case SLOW_DISK -> slowDownDisk(((ClusterNode) target).getDisk());
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
+            case FAILOVER ->
+                getReplicaSet(target).stream()
+                        .filter(replica -> replica.hasRole(Node.Role.PRIMARY))
+                        .forEach(this::isolatePrimary);
             case REPLICA_SET_CRASH -> getReplicaSet(target).forEach(ClusterNode::crash);
             case REPLICA_SET_POWER_LOSS -> getReplicaSet(target).forEach(this::cutPower);
             case REPLACE_MACHINE -> replaceMachine((ClusterNode) target);
@@ -170,6 +175,24 @@ final class FaultInjector {
         scheduleUndo(() -> links.forEach(SimulatedLink::reset));
     }
 
+    /** Lets {@code primary} write entries that one or both backups miss, then starts an election without a timeout. */
+    private void isolatePrimary(ClusterNode primary) {
+        for (ClusterNode backup : getReplicaSet(primary)) {
+            if (random.nextInt(3) > 0) {
+                blockLink(primary, backup);
+            }
+        }
+        exchange.getTraders().forEach(trader -> sendRequests(trader, random.nextInt(3)));
+        SimulatedProcess process = primary.getProcess();
+        simulation.schedule(random.nextLong(MIN_DURATION_NS), () -> process.resetConnections(1));
+    }
+
+    private void blockLink(SupervisedProcess source, SupervisedProcess target) {
+        SimulatedLink link = simulation.getNetwork().getLink(source.getName(), target.getName());
+        link.setBlocked(true);
+        scheduleUndo(link::reset);
+    }
+
     private void replaceDiskContent(ClusterNode node, Consumer<SimulatedDisk> replacement) {
         node.crash();
         node.markDamaged();
@@ -238,11 +261,7 @@ final class FaultInjector {
             sendRequests(trader, simulation.drawLogUniform(20, 2_000));
             return;
         }
-        for (ClusterNode gateway : cluster.getNodes(NodeKind.GATEWAY)) {
-            SimulatedLink link = simulation.getNetwork().getLink(gateway.getName(), trader.getName());
-            link.setBlocked(true);
-            scheduleUndo(link::reset);
-        }
+        cluster.getNodes(NodeKind.GATEWAY).forEach(gateway -> blockLink(gateway, trader));
         sendRequests(trader, FLOOD_REQUEST_COUNT);
     }
 

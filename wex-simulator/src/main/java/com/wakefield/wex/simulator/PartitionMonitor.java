@@ -53,7 +53,8 @@ final class PartitionMonitor {
     }
 
     /** Returns the check to run after each iteration of {@code process}, and when it ends. */
-Runnable createCheck(SimulatedProcess process, Replica<?> replica) { return new ReplicaCheck(process, replica);
+    Runnable createCheck(SimulatedProcess process, Replica<?> replica) {
+        return new ReplicaCheck(process, replica);
     }
 
     /** Adds the entries up to {@code end} to the saved journal. They must be in two journal files at this moment. */
@@ -101,13 +102,15 @@ Runnable createCheck(SimulatedProcess process, Replica<?> replica) { return new 
     /** The checks of one replica process. */
     private final class ReplicaCheck implements Runnable {
         private final SimulatedProcess process;
-private final String name;
+        private final String name;
         private final Replica<?> replica;
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
         private long appliedPosition;
 
-        ReplicaCheck(SimulatedProcess process, Replica<?> replica) { this.process = process; this.name = process.getHost().getName();
+        ReplicaCheck(SimulatedProcess process, Replica<?> replica) {
+            this.process = process;
+            this.name = process.getHost().getName();
             this.replica = replica;
         }
 
@@ -117,7 +120,7 @@ private final String name;
                 checkAppliedEntries();
             }
             // A crash can stop a primary between adopting a higher epoch and stepping down.
-if (replica.getRole() != role || (replica.getEpoch() != epoch && process.isAlive())) {
+            if (replica.getRole() != role || (replica.getEpoch() != epoch && process.isAlive())) {
                 role = replica.getRole();
                 epoch = replica.getEpoch();
                 checkSinglePrimary();

@@ -34,7 +34,7 @@ final class RandomScenario {
             int maxWeight = fault.getTarget() == Fault.Target.ANY ? 8 : 2;
             weightedFaults.addAll(Collections.nCopies(random.nextBoolean() ? 1 + random.nextInt(maxWeight) : 0, fault));
         }
-        weightedFaults.add(Fault.CRASH);
+        weightedFaults.addAll(Collections.nCopies(Choices.pick(random, List.of(1, 5, 25)), Fault.FAILOVER));
     }
 
     /**
@@ -62,7 +62,9 @@ final class RandomScenario {
     private void runLoadAndFaults() {
         long durationNs = simulation.drawLogUniform(MILLISECONDS.toNanos(500), MILLISECONDS.toNanos(5_000));
         repeatRandomly(durationNs / simulation.drawLogUniform(50, 1_000), this::sendRequests);
-        repeatRandomly(durationNs / simulation.drawLogUniform(4, 50), this::injectFault);
+        // Small clusters are cheap to simulate, so they get the densest faults.
+        long maxFaultCount = 1_200 / exchange.getCluster().getNodes().size();
+        repeatRandomly(durationNs / simulation.drawLogUniform(5, maxFaultCount), this::injectFault);
         repeatRandomly(durationNs / 20, () -> injector.saveDiskImage(drawNode()));
         remainingTransitionFaultCount = Choices.pick(random, List.of(0, 10, 40));
         for (PartitionMonitor monitor : exchange.getCluster().getMonitors()) {

@@ -47,12 +47,12 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
         });
     }
 
-    /** Fails both ends with a reset, and discards the data in flight. */
+    /** Resets both ends at once, as a firewall between them can, and discards the data in flight. */
     void abort() {
         if (established) {
             aborted = true;
             fail("Connection reset");
-            sendReset();
+            requireNonNull(peer).fail("Connection reset");
         }
     }
 
