@@ -1,0 +1,98 @@
+# The order book
+
+## Problem
+
+One thread matches 2,000 symbols with 2 million resting orders. An order may cost 128 bytes, no table may pause to grow, and no
+book shape or choice of order IDs may slow it down. The target is 1.5 times exchange-core's `OrderBookDirectImpl` (goal: 3 times).
+
+All figures are from JDK 17 on a 32-vCPU AMD EPYC guest that other builds were using, at a load average of 12 to 120. Absolute times
+are inflated and vary by 2x between sittings, so compare only figures from the same row or table.
+
+## Roofline per message
+
+A dependent load in a random cycle over 170 MB took 540-610 ns with 4 KB pages and 260-270 ns with huge pages. Independent loads over
+the same array took 16-25 ns each. So large books are bound by the depth of their pointer chains, not by the number of lines.
+
+| Request | Cold lines | Longest chain | Chain at 260 ns | All overlapped, at 20 ns |
+|---|---|---|---|---|
+| Cancel | 8: bucket, order, level, session list, four neighbors | 3 | 780 ns | 160 ns |
+| Enter | 7: bucket, session list and its tail, two trie nodes, level and its tail | 4 | 1,040 ns | 140 ns |
+
+The cached cost, 110-180 ns, comes on top. That puts the bound at about 300 ns with full overlap; the best median was 483 ns.
+
+## Structures
+
+The alternatives in this table were rejected by calculation and not built.
+
+| Need | Chosen | Rejected |
+|---|---|---|
+| Orders | 64-byte records in paged native memory, 32-bit handles | Objects: the collector copies them. One array: growth copies it |
+| Order by ID | Seeded linear hashing, chained through the orders, 12 bytes an order | Open addressing: rehash pauses, or 16-32 bytes an order in segments |
+| Levels | Path-compressed trie, 16 children, at most 7 deep | Array by tick: memory follows the range. 32 children uncompressed: 180 bytes an order on sparse books. Binary tree: 20 dependent loads |
+| Mass cancel | A list per (session, symbol), 8 bytes of header each | A list per session: scans other symbols and needs a sort |
+
+## Options measured
+
+Each row adds one change to the row above. Nanoseconds per command, fastest / median batch of 65,536, in processes run side by side.
+
+| 1,000 orders in one book | ns | Own gain (median) |
+|---|---|---|
+| First version, on the generated SBE codecs | 202 / 231 | |
+| Reports stored directly at SBE's offsets | 116 / 185 | 46 |
+| Requests decoded once into fields | 124 / 180 | within noise; prefetching needs it |
+| No branches for list ends and unsplit buckets | 109 / 159 | 21 |
+| exchange-core | 123 / 230 | |
+
+| 2 million orders in 2,000 books | 4 KB pages | Huge pages |
+|---|---|---|
+| One request at a time | 1,026 / 1,160 | 842 / 1,133 |
+| Prefetching across an entry of 32 | 707 / 825 | 417 / 483 |
+| exchange-core | | 1,542 / 1,930 |
+
+Huge pages gained little alone and 1.7x with prefetching, probably because page walks limit how many misses overlap. They need
+`reserveCapacity`, which allocates one large block, and `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`.
+
+The first wrong guess was that cache misses were the only cost: the first version was half as fast as exchange-core on a small book.
+The second was that mispredicted trie updates explained the rest. Removing one cost at a time, with the variants alternating on one
+thread (two runs, medians, from 176 and 181 ns), found no dominant one:
+
+| Change | Gain, ns | Outcome |
+|---|---|---|
+| One bounds check per request instead of one per field | 12, 11 | kept |
+| No page table (works only for one page) | 17, 12 | needs a huge contiguous reservation per engine |
+| Empty levels stay in the trie | 8, 14 | memory would follow the price range |
+| No session lists | -1, 2 | they are free |
+| 16 buckets an order instead of 3 | -14, -15 | slower |
+
+## Result
+
+`benchmarks/matcher`'s JMH benchmark, three seeds, the contenders at the same time, both on huge pages, load average 40 to 85.
+Both make the same trades. The matcher also decodes, deduplicates, validates and encodes reports.
+
+| Books | exchange-core, ns | 32 inputs an entry, ns | Ratio | 1 input an entry, ns | Ratio |
+|---|---|---|---|---|---|
+| 1, with 1,000 orders | 210, 216, 451 | 149, 192, 183 | 1.4, 1.1, 2.5 | 180, 282, 310 | 1.2, 0.8, 1.5 |
+| 1, with 2 million | 1,599, 2,098, 1,674 | 791, 605, 496 | 2.0, 3.5, 3.4 | 1,284, 1,574, 1,265 | 1.2, 1.3, 1.3 |
+| 2,000, with 2 million | 3,326, 3,619, 2,741 | 954, 1,121, 647 | 3.5, 3.2, 4.2 | 2,026, 2,068, 1,888 | 1.6, 1.8, 1.5 |
+
+**The small book misses the target.** The fastest batches are level (107 against 103 ns), so expect about 1.0 on an idle machine.
+
+## Memory and slow inputs
+
+`benchmarks/matcher-day`: native memory stayed at 748,800 bytes over 3.5 billion messages with 1,000 resting orders, and at
+171,691,712 bytes over 300 million with 2 million. The full day at 2 million orders takes hours and has not been run.
+
+`benchmarks/matcher-extremes`, without reserved capacity, at load average 35. An empty input's maximum was 164 us in this run. At
+load average 116 it was 16 ms, and the maxima below reached 72 ms, so they do not separate the engine from the scheduler.
+
+| Case | Bytes an order | p99.99, us | Maximum, us |
+|---|---|---|---|
+| Growth to 2 million in 2,000 books, 600 / 2,400 sessions | 87 / 101 | 113 / 92 | 779 / 562 |
+| 1 million at one price, IDs consecutive / 2^32 apart | 75 / 76 | 51 / 76 | 318 / 135 |
+| 1 million levels, ascending / sparse descending / random | 105 / 106 / 122 | 50 / 53 / 96 | 116 / 218 / 333 |
+
+The list headers cost 8 bytes per trading session and symbol whatever the number of orders: 38 MB at 2,400 by 2,000.
+
+A step of a million-order mass cancel took 146 us at the median and at most 615 us. A sweep of 5,000 cold levels took 5.1 ms;
+prefetching 32 levels ahead cut that to 2.6 ms. **That still exceeds 1 ms**, from about 2,000 fills up, because an order trades within
+one input. Bounding it needs a rule that continues a sweep in later inputs. A fill-or-kill order likewise reads every level that it needs.
