@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.chaos;
 
-import com.wakefield.wex.checker.CheckResult;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.cli.load.LoadSummary;
@@ -53,11 +52,10 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         LoadSummary summary = load.awaitSummary();
 
         // The feeds' deadline starts when load eases. It presumes that their nodes are running by then.
-        CheckResult result = trial.stopAndCheck();
-        if (result.violations().stream()
-                .anyMatch(found -> recoveredAtPeak || found.promise() != Promise.FEED_CATCH_UP)) {
-            output.println(result);
-            throw new IllegalStateException("the check found violations");
+        CheckReport check = trial.stopAndCheck();
+        if (!check.clean() && (recoveredAtPeak || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
+            output.println(check.text());
+            throw new IllegalStateException("the check is not clean");
         }
         if (summary.maxAckGapMs() > scenario.getMaxAckGapMs()) {
             throw new IllegalStateException("a partition acknowledged nothing for " + summary.maxAckGapMs() + " ms");

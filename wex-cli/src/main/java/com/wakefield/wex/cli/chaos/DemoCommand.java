@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.chaos;
 
-import com.wakefield.wex.checker.CheckResult;
 import com.wakefield.wex.cli.cluster.LocalCluster;
 import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.cli.load.LoadSummary;
@@ -53,12 +52,12 @@ public final class DemoCommand implements Callable<Integer> {
             LoadSummary summary = load.awaitSummary();
 
             progress.println("checking what every client sent and received against the journals");
-            CheckResult result = trial.stopAndCheck();
+            CheckReport check = trial.stopAndCheck();
             output.println(
                     "Killed the primary " + oldPrimary.name() + " at the peak; " + newPrimary.name() + " took over.");
             output.println(summary);
-            output.println(result);
-            return result.isClean() ? 0 : 1;
+            output.println(check.text());
+            return check.clean() ? 0 : 1;
         }
     }
 }

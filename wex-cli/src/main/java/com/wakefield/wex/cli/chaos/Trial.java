@@ -1,7 +1,8 @@
 package com.wakefield.wex.cli.chaos;
 
-import com.wakefield.wex.checker.CheckResult;
-import com.wakefield.wex.cli.check.CheckInputs;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.cli.cluster.Launcher;
 import com.wakefield.wex.cli.cluster.LocalCluster;
 import com.wakefield.wex.cli.cluster.NodeProcess;
 import com.wakefield.wex.cli.load.LoadOptions;
@@ -9,7 +10,9 @@ import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,11 +86,21 @@ final class Trial implements AutoCloseable {
         return run;
     }
 
-    /** Stops the nodes, none of which may have failed, and checks the load's history against their journals. */
-    CheckResult stopAndCheck() throws IOException {
+    /**
+     * Stops the nodes, none of which may have failed, and checks the load's history against their journals. The check
+     * has its own process because it needs a large heap with a parallel collector, while the load needs short pauses.
+     */
+    CheckReport stopAndCheck() throws IOException, InterruptedException {
         cluster.requireNoExit();
         cluster.stopNodes();
-        return CheckInputs.load(List.of(getOutputDirectory()), directory.path()).check();
+        Process process = Launcher.createProcessBuilder(
+                        "check", getOutputDirectory().toString(), "--dir=" + directory.path())
+                .redirectError(Redirect.INHERIT)
+                .start();
+        try (InputStream output = process.getInputStream()) {
+            String text = new String(output.readAllBytes(), UTF_8).stripTrailing();
+            return new CheckReport(process.waitFor() == 0, text);
+        }
     }
 
     /** Keeps the files of a failed trial for diagnosis. A failure that a signal caused keeps nothing. */
@@ -128,6 +141,7 @@ final class Trial implements AutoCloseable {
 
     private synchronized void releaseResources() {
         CloseHelper.quietCloseAll(load, cluster::stopNodes, proxy);
+        ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly); // An unfinished check.
         if (!filesKept) {
             directory
                     .getNodes()
