@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,15 @@ class ClusterDirectoryTest {
     @BeforeEach
     void createCluster() {
         ClusterDirectory.create(directory, CLUSTER_FILE, Listings.generate(10), 3);
+    }
+
+    @Test
+    void shouldResolveTheArchiveDirectoryByTradingDayAndNode(@TempDir Path root) {
+        new ClusterFile(20270108, Path.of("data"), Optional.of(Path.of("cold")), SETTINGS, NODES)
+                .write(root.resolve(ClusterFile.NAME));
+
+        assertThat(ClusterDirectory.open(root).findArchiveDirectory(NODES.get(0)))
+                .contains(root.resolve("cold/20270108/" + NODES.get(0).name()));
     }
 
     @Test

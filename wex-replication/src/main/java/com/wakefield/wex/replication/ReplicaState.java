@@ -32,6 +32,8 @@ final class ReplicaState implements AutoCloseable {
                 index -> Math.max((int) stored[1 + index], options.generations().get(index)));
         checkOwnGeneration();
         file = new ValueFile(disk, FILE_NAME);
+        // This repairs a damaged file, and records the generations of the cluster file.
+        store();
     }
 
     long getEpoch() {

@@ -35,6 +35,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long latencyNs;
+    private long syncLatencyNs;
 
     SimulatedDisk(Simulation simulation, String description) {
         this.simulation = simulation;
@@ -102,6 +103,13 @@ public final class SimulatedDisk implements Disk {
     /** Makes each modification and sync block the calling thread for {@code latencyNs}. */
     public void setLatencyNs(long latencyNs) {
         this.latencyNs = latencyNs;
+    }
+
+    /**
+     * Adds {@code syncLatencyNs} to each sync of a file, as when the page cache accepts writes for a stalled device.
+     */
+    public void setSyncLatencyNs(long syncLatencyNs) {
+        this.syncLatencyNs = syncLatencyNs;
     }
 
     /** Makes a write fail, after storing the part that fits, if it takes the total file size past {@code byteCount}. */
@@ -214,7 +222,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void sync() {
-            simulation.beginSystemCall(latencyNs);
+            simulation.beginSystemCall(latencyNs + syncLatencyNs);
             getOpenContent().sync();
         }
 

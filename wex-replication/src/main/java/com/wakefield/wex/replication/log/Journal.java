@@ -29,6 +29,12 @@ public final class Journal extends CachedLog {
             }
         }
         resetEndPosition(index.getEndPosition());
+        // After damage, the end can be in a compressed segment. Decompressing it must not wait for the first append.
+        if (getDirectory().mayBeCompressed(getEndPosition())) {
+            getDirectory()
+                    .openWritable(getDirectory().getSegmentPosition(getEndPosition()))
+                    .close();
+        }
         preallocator = new SegmentPreallocator(loop, getDirectory(), getEndPosition());
     }
 
@@ -120,6 +126,7 @@ public final class Journal extends CachedLog {
             throw new ProtocolException("the entry at position " + entry.getPosition() + " follows a different entry");
         }
         lastTimestampNs = entry.getTimestampNs();
+        getDirectory().supersedeCompressedSegments(entry.getPosition(), entry.getEndPosition());
         getCache().store(getLoopFiles(), entry.getOffset(), length);
         advanceEndPosition(length);
         preallocator.onAppended(getEndPosition());

@@ -130,6 +130,20 @@ final class SegmentDirectory {
         return disk.open(getRawName(segmentPosition));
     }
 
+    /**
+     * Creates an empty raw file for each compressed segment that starts in a range about to be appended. Appends
+     * rewrite the whole segment, so the event loop need not wait for its decompression.
+     */
+    void supersedeCompressedSegments(long startPosition, long endPosition) {
+        long limitPosition = Math.min(endPosition, compressedEndPosition.get());
+        for (long position = getSegmentPosition(startPosition + segmentLength - 1);
+                position < limitPosition;
+                position += segmentLength) {
+            disk.open(getRawName(position)).close();
+            recordTransition(position);
+        }
+    }
+
     /** Durably removes all bytes from {@code position}. Raw files are emptied: other threads may have them open. */
     void truncate(long position) {
         long firstSegmentPosition = getSegmentPosition(position);

@@ -1,0 +1,174 @@
+package com.wakefield.wex.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Connector;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReplicaNodeTest {
+    private final Simulation simulation = new Simulation(1);
+    private final List<NodeConfig> nodeConfigs =
+            NodePlanner.planNodes(new NodeCounts(1, 1, 0, List.of()), List.of("a", "b", "c"), 9000);
+    private final Map<NodeConfig, ReplicaNode> nodes = new HashMap<>();
+    private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
+    private ClusterConfig config = createConfig(2027_01_08);
+    private final List<NodeConfig> replicas = config.getReplicas(0);
+
+    @BeforeEach
+    void startReplicas() {
+        replicas.forEach(this::startReplica);
+        waitUntilReady();
+    }
+
+    @AfterEach
+    void closeSimulation() {
+        simulation.close();
+    }
+
+    @Test
+    void shouldReplayTheWholeDayFromAReplicaThatRejoinedWithAnEmptyDisk() {
+        List<String> liveReports = enterOrders(6000).getReports();
+        NodeConfig backup = findReplica(Node.Role.BACKUP);
+        processes.get(backup).crash();
+        getDisk(backup).wipe();
+
+        startReplica(backup);
+        waitUntilReady();
+
+        assertThat(replayReports(backup, 6000)).isEqualTo(liveReports);
+    }
+
+    @Test
+    void shouldRepairACompressedBlockOfReportsDuringAReplay() {
+        List<String> liveReports = enterOrders(6000).getReports();
+        NodeConfig backup = findReplica(Node.Role.BACKUP);
+
+        getDisk(backup).flipBit("output-0000000000000000.log.zst", 100, 0);
+
+        assertThat(replayReports(backup, 6000)).isEqualTo(liveReports);
+    }
+
+    @Test
+    void shouldJournalResentInputsOnlyOnceAfterAFailover() {
+        List<String> liveReports = enterOrders(10).getReports();
+        NodeConfig primary = findReplica(Node.Role.PRIMARY);
+        processes.get(primary).crash();
+        startReplica(primary);
+        waitUntilReady();
+
+        assertThat(enterOrders(15).getReports()).hasSize(15).containsSequence(liveReports);
+    }
+
+    @Test
+    void shouldDisconnectALinkThatSendsAMalformedInputAndNotJournalIt() {
+        NodeConfig primary = findReplica(Node.Role.PRIMARY);
+        TestLink link = enterOrders(1);
+        long endPosition = nodes.get(primary).getReplica().getEndPosition();
+
+        link.sendLogin(0);
+        waitUntil(() -> link.getCloseMessage() != null);
+
+        assertThat(link.getCloseMessage()).contains("malformed input of session 0");
+        assertThat(nodes.get(primary).getReplica().getEndPosition()).isEqualTo(endPosition);
+    }
+
+    @Test
+    void shouldRefuseTheJournalOfAnotherTradingDay() {
+        enterOrders(1);
+        replicas.forEach(replica -> processes.get(replica).crash());
+        config = createConfig(2027_01_11);
+
+        assertThatThrownBy(this::startReplicas).hasMessageContaining("belongs to partition 0 on trading day 20270108");
+    }
+
+    private ClusterConfig createConfig(int tradingDay) {
+        return new ClusterConfig(
+                tradingDay,
+                SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "snapshot_interval_bytes", "100000"),
+                nodeConfigs,
+                List.of(new Listing("ACME", Prices.UNITS_PER_DOLLAR, 1, 0)),
+                Accounts.generate(2, simulation.getRandom()),
+                "secret");
+    }
+
+    private TestLink enterOrders(int orderCount) {
+        TestLink link = connectLink(findReplica(Node.Role.PRIMARY));
+        link.sendOrders(orderCount);
+        waitUntil(() -> link.getReports().size() >= orderCount);
+        simulation.runFor(Duration.ofSeconds(1));
+        return link;
+    }
+
+    private List<String> replayReports(NodeConfig replica, int reportCount) {
+        TestLink link = connectLink(replica);
+        waitUntil(() -> link.getReports().size() >= reportCount);
+        return link.getReports();
+    }
+
+    private TestLink connectLink(NodeConfig replica) {
+        TestLink link = new TestLink();
+        new Connector(
+                simulation.startProcess("gateway").getLoop(),
+                List.of(replica.getEndpoint(Service.LINK)),
+                ConnectionOptions.INTERNAL,
+                new Credentials("gateway-0", config.clusterSecret()),
+                link);
+        waitUntil(link::isOpen);
+        link.openLink();
+        link.subscribeReports();
+        return link;
+    }
+
+    private void startReplica(NodeConfig replica) {
+        SimulatedProcess process = simulation.startProcess(replica.host());
+        ReplicaNode node =
+                new ReplicaNode(process.getLoop(), getDisk(replica), config, replica, new LogSizes(8192, 64 * 1024));
+        process.addExitHook(node::close);
+        processes.put(replica, process);
+        nodes.put(replica, node);
+    }
+
+    private SimulatedDisk getDisk(NodeConfig replica) {
+        return simulation.getHost(replica.host()).getDisk("data");
+    }
+
+    private NodeConfig findReplica(Node.Role role) {
+        return replicas.stream()
+                .filter(replica -> nodes.get(replica).getRole() == role)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void waitUntilReady() {
+        waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        simulation.runUntil(condition, Duration.ofSeconds(30));
+    }
+}

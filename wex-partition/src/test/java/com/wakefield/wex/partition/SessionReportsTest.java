@@ -1,0 +1,73 @@
+package com.wakefield.wex.partition;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SessionReportsTest {
+    private static final int REPORT_COUNT = 70 * ReportBlock.CAPACITY;
+
+    private final List<LogRecord> records = new ArrayList<>();
+    private final ReportEncoder encoder = new ReportEncoder();
+    private final ReportDecoder report =
+            new Frame().wrap(Frame.allocate(encoder), 0).decode(new ReportDecoder());
+
+    @ParameterizedTest
+    @CsvSource({"1, 70", "128, 70", "129, 69", "4097, 38", "8960, 1"})
+    void shouldReadOnlyTheSessionsOwnBlocksFromTheRequestedReport(long firstSequence, int expectedBlockCount) {
+        List<SessionReports> sessions =
+                Stream.generate(SessionReports::new).limit(4).toList();
+        for (int sequence = 1; sequence <= REPORT_COUNT; sequence++) {
+            for (int index = 0; index < sessions.size(); index++) {
+                encoder.session(index + 1).reportSequence(sequence);
+                sessions.get(index).add(report, this::appendRecord, new CRC32C());
+            }
+        }
+
+        List<Long> readPositions = new ArrayList<>();
+        List<Long> sequences = new ArrayList<>();
+        for (long next = firstSequence; next <= REPORT_COUNT; next = sequences.get(sequences.size() - 1) + 1) {
+            BlockRange range = sessions.get(0).findBlocks(next);
+            range.load(position -> {
+                readPositions.add(position);
+                return Optional.of(records.get((int) position));
+            });
+            for (ReportBlock block : range.getBlocks()) {
+                block.decode(ReportBlock.createCodec(), replayed -> {
+                    assertThat(replayed.session()).isEqualTo(1);
+                    sequences.add(replayed.reportSequence());
+                });
+            }
+        }
+
+        assertThat(readPositions).hasSize(expectedBlockCount);
+        assertThat(sequences)
+                .contains(firstSequence)
+                .isEqualTo(LongStream.rangeClosed(sequences.get(0), REPORT_COUNT)
+                        .boxed()
+                        .toList());
+    }
+
+    /** Uses a record's index as its position. */
+    private long appendRecord(DirectBuffer payload, int offset, int length) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + length]);
+        buffer.putInt(LogRecord.LENGTH_OFFSET, buffer.capacity(), LITTLE_ENDIAN);
+        buffer.putBytes(LogRecord.HEADER_LENGTH, payload, offset, length);
+        records.add(new LogRecord().wrap(buffer, 0));
+        return records.size() - 1;
+    }
+}

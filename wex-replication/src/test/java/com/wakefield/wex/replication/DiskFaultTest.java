@@ -1,0 +1,69 @@
+package com.wakefield.wex.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.ChecksummedFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskFaultTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldLoseNothingInSyncModeWhenAllThreeLosePowerRightAfterAnAcknowledgement(long seed) {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(seed, true, TestReplicaSet.SNAPSHOT_INTERVAL_BYTES)) {
+            for (int inputCount = 10; inputCount < 20; inputCount++) {
+                replicaSet.saveInputs(inputCount);
+                replicaSet.getReplicas().forEach(TestReplica::losePower);
+                replicaSet.getReplicas().forEach(TestReplica::start);
+            }
+
+            replicaSet.assertConvergence();
+        }
+    }
+
+    @Test
+    void shouldStopThePrimaryWhenItsDiskIsFullAndLoseNothing() {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS)) {
+            TestReplica primary = replicaSet.waitForPrimary();
+            replicaSet.saveInputs(20);
+            replicaSet.finishBackgroundWork();
+            primary.getDisk().setCapacityBytes(primary.getDisk().getUsedBytes());
+            replicaSet.saveInputs(1);
+
+            assertThat(replicaSet.waitForFailure(primary)).hasMessageContaining(SimulatedDisk.DISK_FULL_MESSAGE);
+            replicaSet.saveInputs(20);
+            primary.getDisk().setCapacityBytes(Long.MAX_VALUE);
+            primary.start();
+            replicaSet.assertConvergence();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldStopABackupWhoseSyncsStallAndLoseNothing(boolean syncBeforeAck) {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(1, syncBeforeAck, TestReplicaSet.NO_SNAPSHOTS)) {
+            TestReplica backup = replicaSet.getBackups().get(0);
+            backup.getDisk().setSyncLatencyNs(SECONDS.toNanos(30));
+            replicaSet.saveInputs(100);
+
+            assertThat(replicaSet.waitForFailure(backup)).hasMessageContaining("is too slow");
+            backup.getDisk().setSyncLatencyNs(0);
+            backup.start();
+            replicaSet.assertConvergence();
+        }
+    }
+
+    @Test
+    void shouldRefuseASnapshotOfAnUnknownVersion() {
+        SimulatedDisk disk = new Simulation(1).getHost("host").getDisk("data");
+        ChecksummedFiles.write(disk, SnapshotStore.getFileName(0), output -> output.writeInt(99));
+
+        assertThatThrownBy(new SnapshotStore<>(disk, TestStateMachine::new)::loadNewest)
+                .hasMessageContaining("has format version 99");
+    }
+}

@@ -1,0 +1,94 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.replication.log.JournalEnd;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HaltTest {
+    private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
+    private final List<TestReplica> replicas = replicaSet.getReplicas();
+    private final TestReplica backup = replicaSet.getBackups().get(0);
+
+    @AfterEach
+    void closeReplicaSet() {
+        replicaSet.close();
+    }
+
+    @Test
+    void shouldStopAndRebuildTheOneReplicaThatDiverges() {
+        replicaSet.saveInputs(40);
+        backup.getStateMachine().corruptState(1);
+        replicaSet.saveInputs(1);
+
+        assertThat(replicaSet.waitForFailure(backup)).hasMessageContaining("restart this replica to rebuild it");
+        replicaSet.saveInputs(5);
+        backup.start();
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldKeepTheMajorityRunningWhileTheDivergentReplicaIsPaused() {
+        backup.getStateMachine().corruptState(1);
+        replicaSet.saveInputs(1);
+        replicaSet.getSimulation().runFor(Duration.ofMillis(100));
+        backup.getProcess().pause();
+
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).extracting(TestReplica::getFailure).containsOnlyNulls();
+    }
+
+    @Test
+    void shouldHaltWhenTheDivergentReplicaHasDeliveredResults() {
+        backup.startDeliveringResults();
+        backup.getStateMachine().corruptState(1);
+        replicaSet.saveInputs(1);
+
+        assertAllReplicasHalt("has delivered results");
+    }
+
+    @Test
+    void shouldHaltWhenNoTwoReplicasAgree() {
+        replicas.forEach(replica -> replica.getStateMachine().corruptState(replicas.indexOf(replica)));
+        replicaSet.saveInputs(1);
+
+        assertAllReplicasHalt("no two replicas agree");
+    }
+
+    @Test
+    void shouldHaltWhenThePrimaryLacksAnEntryThatAConsumerHasSeen() {
+        replicaSet.saveInputs(5);
+        JournalEnd seenEnd = new JournalEnd(
+                backup.getReplica().getEpoch(),
+                replicaSet.waitForPrimary().getReplica().getEndPosition());
+        verifySeenEntry(seenEnd);
+        replicaSet.assertConvergence();
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica -> replica.getDisk().wipe());
+        replicas.forEach(TestReplica::start);
+
+        verifySeenEntry(seenEnd);
+
+        assertAllReplicasHalt("lacks the saved entry");
+    }
+
+    private void verifySeenEntry(JournalEnd seenEnd) {
+        TestReplica primary = replicaSet.waitForPrimary();
+        primary.getProcess()
+                .execute(() -> primary.getReplica()
+                        .verifySeenEntry(primary.getReplica().getEpoch(), seenEnd));
+    }
+
+    private void assertAllReplicasHalt(String cause) {
+        replicas.forEach(
+                replica -> assertThat(replicaSet.waitForFailure(replica)).hasMessageContaining(cause));
+        backup.start();
+        assertThat(replicaSet.waitForFailure(backup))
+                .isInstanceOf(ReplicaStoppedException.class)
+                .hasMessageContaining(cause);
+    }
+}

@@ -1,0 +1,144 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.codec.LogKind;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+    private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
+    private final List<TestReplica> replicas = replicaSet.getReplicas();
+    private final TestReplica backup = replicaSet.getBackups().get(0);
+
+    @AfterEach
+    void closeReplicaSet() {
+        replicaSet.close();
+    }
+
+    @Test
+    void shouldNotCompressUnsavedEntriesAndTruncateThemByEpoch() {
+        replicaSet.saveInputs(20);
+        TestReplica oldPrimary = replicaSet.waitForPrimary();
+        for (TestReplica peer : replicaSet.getBackups()) {
+            replicaSet
+                    .getSimulation()
+                    .getNetwork()
+                    .partition(
+                            oldPrimary.getProcess().getHost().getName(),
+                            peer.getProcess().getHost().getName());
+        }
+        IntStream.range(0, 40).forEach(count -> replicaSet.appendInput(oldPrimary.getReplica()));
+        replicaSet.finishBackgroundWork();
+        assertThat(oldPrimary.readInputIds(LogKind.JOURNAL)).hasSize(60);
+        assertThat(oldPrimary.getStateMachine().getInputCount()).isEqualTo(20);
+        assertThat(oldPrimary.listFiles("journal-.*zst")).hasSize(1);
+
+        replicaSet.saveInputs(5);
+        replicaSet.getSimulation().getNetwork().heal();
+
+        replicaSet.assertConvergence();
+        assertThat(oldPrimary.findDamagedSubjects()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal-.*log", "journal-.*zst"})
+    void shouldRestoreADamagedJournalFromTheOnlyOtherCopyInAColdElection(String fileRegex) {
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        flipBit(holders.get(0), fileRegex);
+
+        replicas.forEach(TestReplica::start);
+
+        assertThat(replicaSet.waitForPrimary()).isSameAs(holders.get(1));
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldElectNoPrimaryWhenBothCopiesOfASavedEntryAreDamaged() {
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        holders.forEach(holder -> flipBit(holder, "journal-.*log"));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            replicas.forEach(TestReplica::start);
+            replicaSet.finishBackgroundWork();
+            assertThat(replicas).noneMatch(TestReplica::isServing);
+            replicas.forEach(TestReplica::crash);
+        }
+
+        flipBit(holders.get(0), "journal-.*log");
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldWaitForAllThreeReplicasInAColdElection() {
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        holders.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldNotReuseAnEpochWhenEveryEpochFileIsDamaged() {
+        replicaSet.saveInputs(5);
+        long epoch = backup.getReplica().getEpoch();
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica -> replica.getDisk().flipBit(ReplicaState.FILE_NAME, 15, 0));
+        assertThat(backup.findDamagedSubjects()).containsExactly(ReplicaState.FILE_NAME);
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+        assertThat(backup.getReplica().getEpoch()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void shouldRewriteADamagedEpochFileWithoutAnElection() {
+        backup.crash();
+        backup.getDisk().flipBit(ReplicaState.FILE_NAME, 15, 0);
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+        assertThat(backup.findDamagedSubjects()).isEmpty();
+    }
+
+    @Test
+    void shouldStopAReplacedMachineThatRestarts() {
+        replicaSet.saveInputs(20);
+        backup.crash();
+        backup.setGeneration(2);
+        backup.start();
+        replicaSet.assertConvergence();
+        replicas.forEach(TestReplica::crash);
+
+        backup.setGeneration(1);
+        replicas.forEach(TestReplica::start);
+
+        assertThat(replicaSet.waitForFailure(backup)).hasMessageContaining("has been replaced by generation 2");
+        replicaSet.finishBackgroundWork();
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+    }
+
+    /** Returns the two replicas that hold the last inputs. */
+    private List<TestReplica> saveInputsOnTwoReplicasAndCrash() {
+        replicaSet.saveInputs(5);
+        backup.crash();
+        replicaSet.saveInputs(50);
+        replicaSet.finishBackgroundWork();
+        replicas.forEach(TestReplica::crash);
+        return replicas.stream().filter(replica -> replica != backup).toList();
+    }
+
+    private static void flipBit(TestReplica replica, String fileRegex) {
+        replica.getDisk().flipBit(replica.listFiles(fileRegex).get(0), 700, 0);
+    }
+}

@@ -1,0 +1,128 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedHost;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One host of a {@link TestReplicaSet}, across restarts. */
+final class TestReplica implements ReplicaListener {
+    private final SimulatedHost host;
+    private final Supplier<ReplicaOptions> options;
+    private SimulatedProcess process;
+    private Replica<TestStateMachine> replica;
+    private RuntimeException failure;
+    private boolean deliveringResults;
+    private int generation = 1;
+
+    TestReplica(SimulatedHost host, Supplier<ReplicaOptions> options) {
+        this.host = host;
+        this.options = options;
+    }
+
+    void start() {
+        failure = null;
+        replica = null;
+        process = host.startProcess();
+        process.setFailureHandler(exception -> failure = exception);
+        process.execute(() -> {
+            replica = new Replica<>(process.getLoop(), getDisk(), options.get(), TestStateMachine::new, this);
+            process.getLoop().addAgent(replica);
+            process.addExitHook(replica::close);
+        });
+    }
+
+    void crash() {
+        process.crash();
+    }
+
+    void losePower() {
+        host.losePower();
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    SimulatedDisk getDisk() {
+        return host.getDisk("generation-" + generation);
+    }
+
+    Replica<TestStateMachine> getReplica() {
+        return replica;
+    }
+
+    TestStateMachine getStateMachine() {
+        return replica.getStateMachine();
+    }
+
+    /** Returns the exception that stopped a process since the last start, or null. */
+    RuntimeException getFailure() {
+        return failure;
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    void setGeneration(int generation) {
+        this.generation = generation;
+    }
+
+    void startDeliveringResults() {
+        deliveringResults = true;
+    }
+
+    boolean isServing() {
+        return process.isAlive() && replica != null && replica.getServingRole() != ReplicaRole.RECOVERING;
+    }
+
+    boolean isPrimary() {
+        return isServing() && replica.canAppend(replica.getEpoch());
+    }
+
+    List<String> listFiles(String regex) {
+        return getDisk().listFiles().stream()
+                .filter(name -> name.matches(regex))
+                .toList();
+    }
+
+    List<String> findDamagedSubjects() {
+        return StorageVerifier.verifyDirectory(getDisk(), TestReplicaSet.LOG_SIZES).stream()
+                .filter(StorageVerifier.Finding::damaged)
+                .map(StorageVerifier.Finding::subject)
+                .toList();
+    }
+
+    /** Returns the ID of each input in the intact prefix of a log on disk. */
+    List<Long> readInputIds(LogKind kind) {
+        List<Long> inputIds = new ArrayList<>();
+        RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + TestReplicaSet.INPUT_LENGTH);
+        try (SegmentFiles files = new SegmentFiles(getDisk(), kind, TestReplicaSet.LOG_SIZES)) {
+            long position = 0;
+            while (records.load(files, position, Long.MAX_VALUE) > 0) {
+                LogRecord record = records.getRecord(0);
+                if (record.getPayloadLength() > 0) {
+                    inputIds.add(record.getBuffer().getLong(record.getPayloadOffset()));
+                }
+                position = record.getEndPosition();
+            }
+        }
+        return inputIds;
+    }
+
+    @Override
+    public void onServingRoleChange() {}
+
+    @Override
+    public boolean hasDeliveredResultsAfter(long position) {
+        return deliveringResults;
+    }
+}

@@ -1,0 +1,130 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Three replicas of a {@link TestStateMachine} on simulated hosts. A segment holds about 15 inputs. */
+final class TestReplicaSet implements AutoCloseable {
+    static final LogSizes LOG_SIZES = new LogSizes(8192, 64 * 1024);
+    static final int INPUT_LENGTH = 500;
+    static final long NO_SNAPSHOTS = 1L << 40;
+    static final long SNAPSHOT_INTERVAL_BYTES = 20_000;
+
+    private final Simulation simulation;
+    private final List<TestReplica> replicas = new ArrayList<>();
+    private final List<Long> savedInputIds = new ArrayList<>();
+    private long lastInputId;
+
+    TestReplicaSet(long snapshotIntervalBytes) {
+        this(1, false, snapshotIntervalBytes);
+    }
+
+    TestReplicaSet(long seed, boolean syncBeforeAck, long snapshotIntervalBytes) {
+        simulation = new Simulation(seed);
+        List<Endpoint> endpoints =
+                Stream.of("a", "b", "c").map(host -> new Endpoint(host, 9000)).toList();
+        for (Endpoint endpoint : endpoints) {
+            replicas.add(new TestReplica(
+                    simulation.getHost(endpoint.host()),
+                    () -> new ReplicaOptions(
+                            "test",
+                            endpoints,
+                            endpoints.indexOf(endpoint),
+                            replicas.stream().map(TestReplica::getGeneration).toList(),
+                            "secret",
+                            syncBeforeAck,
+                            snapshotIntervalBytes,
+                            LOG_SIZES)));
+        }
+        replicas.forEach(TestReplica::start);
+        waitUntil(() -> replicas.stream().allMatch(TestReplica::isServing));
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    List<TestReplica> getReplicas() {
+        return replicas;
+    }
+
+    TestReplica waitForPrimary() {
+        waitUntil(() -> replicas.stream().anyMatch(TestReplica::isPrimary));
+        return replicas.stream().filter(TestReplica::isPrimary).findFirst().orElseThrow();
+    }
+
+    List<TestReplica> getBackups() {
+        TestReplica primary = waitForPrimary();
+        return replicas.stream().filter(replica -> replica != primary).toList();
+    }
+
+    /** Journals one input on {@code primary} without waiting for it, and returns its ID. */
+    long appendInput(Replica<?> primary) {
+        byte[] bytes = new byte[INPUT_LENGTH / 4];
+        simulation.getRandom().nextBytes(bytes);
+        UnsafeBuffer input = new UnsafeBuffer(Arrays.copyOf(bytes, INPUT_LENGTH));
+        input.putLong(0, ++lastInputId);
+        primary.appendInput(input, 0, INPUT_LENGTH);
+        primary.sealEntry();
+        return lastInputId;
+    }
+
+    /** Returns at the instant when the primary has applied the last input. */
+    void saveInputs(int inputCount) {
+        for (int count = 0; count < inputCount; count++) {
+            Replica<?> primary = waitForPrimary().getReplica();
+            savedInputIds.add(appendInput(primary));
+            waitUntil(() -> primary.getAppliedPosition() == primary.getEndPosition());
+        }
+    }
+
+    /** Runs long enough for pending syncs, snapshots, repairs and compression to finish. */
+    void finishBackgroundWork() {
+        simulation.runFor(Duration.ofSeconds(6));
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        simulation.runUntil(condition, Duration.ofSeconds(60));
+    }
+
+    RuntimeException waitForFailure(TestReplica replica) {
+        waitUntil(() -> replica.getFailure() != null);
+        return replica.getFailure();
+    }
+
+    /** Asserts that all three replicas serve the same state, and store exactly the saved inputs in both logs. */
+    void assertConvergence() {
+        finishBackgroundWork();
+        for (TestReplica replica : replicas) {
+            assertThat(replica.getFailure()).doesNotThrowAnyException();
+            assertThat(replica.isServing()).isTrue();
+            assertThat(replica.getReplica().hasCompleteHistory()).isTrue();
+            assertThat(replica.getStateMachine().getInputCount()).isEqualTo(savedInputIds.size());
+            assertThat(replica.getStateMachine().getStateHash())
+                    .isEqualTo(replicas.get(0).getStateMachine().getStateHash());
+            assertThat(replica.readInputIds(LogKind.JOURNAL)).isEqualTo(savedInputIds);
+            assertThat(replica.readInputIds(LogKind.OUTPUT)).isEqualTo(savedInputIds);
+        }
+    }
+
+    /** Declares that every journal has lost the inputs saved so far. */
+    void clearSavedInputs() {
+        savedInputIds.clear();
+    }
+
+    @Override
+    public void close() {
+        simulation.close();
+    }
+}
