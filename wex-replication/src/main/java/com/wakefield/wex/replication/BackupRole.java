@@ -100,7 +100,9 @@ final class BackupRole {
             case ACCEPTED -> reconciled = true;
             case TRUNCATE -> {
                 JournalEnd ownEnd = journal.getIndex().getEndOfEpoch(response.commonEpoch());
-                truncateJournal(Math.min(ownEnd.position(), response.position()));
+                // The end of an epoch that this journal lacks need not be the end of one of its entries.
+                boolean hasCommonEpoch = ownEnd.lastEpoch() == response.commonEpoch();
+                truncateJournal(hasCommonEpoch ? Math.min(ownEnd.position(), response.position()) : ownEnd.position());
                 sendFollowRequest(peer, true);
             }
             case INSTALL_SNAPSHOT ->

@@ -49,6 +49,22 @@ class ReplicationScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldReconcileJournalsThatEachHaveAnEpochThatTheOtherLacks() {
+        ClusterNode secondCandidate = backups.get(0);
+        blockLinks(List.of(primary), backups);
+        enterOrder(trader, Side.BUY);
+        gateways.forEach(ClusterNode::crash);
+
+        electWithoutReplicating(secondCandidate, primary);
+        electWithoutReplicating(primary, secondCandidate);
+        electWithoutReplicating(secondCandidate, primary);
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(readChecksums(primary)).isEqualTo(readChecksums(secondCandidate));
+    }
+
+    @Test
     void shouldPublishNothingFromTheUnsavedTailOfARestartedReplica() {
         backups.forEach(ClusterNode::crash);
         int savedEntryCount = readChecksums(primary).size();
@@ -173,6 +189,15 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertOrderIsOpen(order);
+    }
+
+    /** Discards what {@code formerPrimary} has in flight, and returns at the instant that {@code candidate} wins. */
+    private void electWithoutReplicating(ClusterNode candidate, ClusterNode formerPrimary) {
+        simulation.getNetwork().heal();
+        blockLinks(List.of(formerPrimary), replicas);
+        formerPrimary.getProcess().resetConnections(1);
+        simulation.runUntil(() -> !candidate.hasRole(Node.Role.PRIMARY), SimulatedExchange.RECOVERY_TIMEOUT);
+        simulation.runUntil(() -> candidate.hasRole(Node.Role.PRIMARY), SimulatedExchange.RECOVERY_TIMEOUT);
     }
 
     private void assertOrderIsOpen(RequestDecoder buyOrder) {
