@@ -70,9 +70,11 @@ final class ReportSender {
 
     /** Sends one batch of reports from {@code nextReportSequence}, if there are any, and then the session's status. */
     void requestReplay(int session, long nextReportSequence) {
-        if (nextReportSequence > replica.getStateMachine().getEngine().getLastReportSequence(session)) {
-            sendStatus(session, true);
-        } else {
+        boolean isCurrent =
+                nextReportSequence > replica.getStateMachine().getEngine().getLastReportSequence(session);
+        // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
+        sendStatus(session, isCurrent);
+        if (!isCurrent) {
             replayRequests.add(new ReplayRequest(session, nextReportSequence));
         }
     }
