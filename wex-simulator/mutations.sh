@@ -39,10 +39,10 @@ check_mutation never-backfill-history LogRepairer \
   'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
 
 # Sessions and retries
-check_mutation no-login-fence MatchingEngine \
-  '|| session.loginNumber != input.loginNumber()' ''
-check_mutation no-order-id-deduplication MatchingEngine \
-  'session.highestOrderId = orderId;' ''
+check_mutation no-login-fence RequestQueue \
+  '|| session.loginNumber != request.loginNumber' ''
+check_mutation no-order-id-deduplication RequestQueue \
+  'session.highestOrderId = request.orderId;' ''
 check_mutation no-resend-after-failover PartitionClient \
   'window.resendAll(primary.getConnection());' ''
 check_mutation journal-resent-inputs-again Sequencer \
@@ -59,7 +59,7 @@ check_mutation skip-missed-reports ReportStream \
 
 # Overload
 check_mutation refuse-cancels HeldInputs \
-  'if (Requests.isCancel(' 'if (false && Requests.isCancel('
+  'Requests.isCancel(' 'java.util.Objects.isNull('
 check_mutation hold-orders-too-long HeldInputs \
   '>= MAX_QUEUED_NS' '>= 2 * MAX_QUEUED_NS'
 check_mutation overtake-held-cancels HeldInputs \
@@ -75,3 +75,11 @@ check_mutation publish-mid-sweep SubscriberSession \
 check_mutation never-resubscribe FeedClient \
   'subscriptions.values().forEach(FeedClient.this::requestImage);' \
   'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
+check_mutation renumber-itch-after-a-checkpoint ItchLog \
+  'nextSequence = position.nextSequence();' 'nextSequence = Math.max(1, position.nextSequence() - 1);'
+
+# Bugs that the simulator has found
+check_mutation truncate-inside-an-entry BackupRole \
+  'ownEnd.lastEpoch() == response.commonEpoch()' 'true'
+check_mutation keep-members-on-an-isolated-gateway ReplicaLink \
+  'partition.onReplicaTimeout();' ''

@@ -36,6 +36,12 @@ final class ExpectedResults {
         return book == null ? 0 : book.getSymbolSequence();
     }
 
+    long getTradeCount() {
+        return exchange.getBooks().stream()
+                .mapToLong(ReferenceBook::getTradeCount)
+                .sum();
+    }
+
     boolean hasUnfinishedMassCancel() {
         return exchange.hasUnfinishedMassCancel();
     }

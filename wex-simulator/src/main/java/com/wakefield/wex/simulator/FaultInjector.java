@@ -90,12 +90,19 @@ final class FaultInjector {
         diskImagesByNode.put(node.getName(), node.getDisk().createImage());
     }
 
-    /** Ends every fault that is still in effect, and stops restarting processes. */
+    /** Ends every fault. A process that still fails from an earlier one is restarted at once. */
     void undoAll() {
         while (!pendingUndoActions.isEmpty()) {
             pendingUndoActions.remove(0).run();
         }
-        exchange.getProcesses().forEach(process -> process.setExitListener(() -> {}));
+        exchange.getProcesses()
+                .forEach(process -> process.setExitListener(() -> simulation.schedule(0, process::start)));
+    }
+
+    /** Restarts the nodes that still run on files with flipped bits. Only a restart verifies all files. */
+    void restartCorruptedNodes() {
+        cluster.getNodes().stream().filter(ClusterNode::isDamaged).forEach(ClusterNode::crash);
+        cluster.getNodes().forEach(ClusterNode::start);
     }
 
     private boolean isApplicable(Fault fault, SupervisedProcess target) {
@@ -204,7 +211,7 @@ final class FaultInjector {
         replaceDiskContent(node, disk -> disk.restoreImage(image));
     }
 
-    /** The node first keeps running on the damaged files. Only a restart makes it verify all of them. */
+    /** The node keeps running on the damaged files, in half of the cases until {@link #restartCorruptedNodes}. */
     private void flipBits(ClusterNode node) {
         SimulatedDisk disk = node.getDisk();
         node.markDamaged();
@@ -217,8 +224,14 @@ final class FaultInjector {
                     disk.flipBit(name, fileOffset, random.nextInt(Byte.SIZE));
                 }
             }
+            if (name.equals("itch.log")) {
+                // A publisher reports damage to this file, and leaves it to the operator to empty the directory.
+                scheduleUndo(() -> replaceDiskContent(node, SimulatedDisk::wipe));
+            }
         }
-        scheduleUndo(node::crash);
+        if (random.nextBoolean()) {
+            scheduleUndo(node::crash);
+        }
     }
 
     private void fillDisk(SimulatedDisk disk) {

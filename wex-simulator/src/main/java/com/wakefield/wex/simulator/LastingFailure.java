@@ -3,6 +3,7 @@ package com.wakefield.wex.simulator;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Node;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -38,7 +39,10 @@ final class LastingFailure {
         Kind kind = Choices.pick(random, List.of(Kind.values()));
         RunLog.record(node.getName(), "lasting failure: " + kind);
         switch (kind) {
-            case CRASH -> process.crash();
+            case CRASH -> {
+                node.setExitListener(() -> {});
+                process.crash();
+            }
             case PAUSE -> process.pause();
             case NO_INPUT -> exchange.getProcesses().forEach(other -> setBlocked(other, node, true));
             case NO_OUTPUT -> exchange.getProcesses().forEach(other -> setBlocked(node, other, true));
@@ -54,6 +58,13 @@ final class LastingFailure {
         member.crash();
         member.start();
         exchange.verifyAvailability();
+        if (kind == Kind.NO_INPUT || kind == Kind.NO_OUTPUT) {
+            exchange.waitForAll(
+                    List.of(node),
+                    isolated -> !isolated.hasRole(Node.Role.PRIMARY),
+                    SimulatedExchange.RECOVERY_TIMEOUT,
+                    "stepping down");
+        }
         network.heal();
         process.resume();
     }

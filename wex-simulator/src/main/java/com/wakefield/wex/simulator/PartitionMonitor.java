@@ -104,6 +104,7 @@ final class PartitionMonitor {
         private final SimulatedProcess process;
         private final String name;
         private final Replica<?> replica;
+        private final long savedPositionAtStart = getSavedPosition();
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
         private long appliedPosition;
@@ -124,6 +125,7 @@ final class PartitionMonitor {
                 role = replica.getRole();
                 epoch = replica.getEpoch();
                 checkSinglePrimary();
+                checkRecovery();
                 transitionListener.run();
             }
         }
@@ -134,6 +136,13 @@ final class PartitionMonitor {
                 if (other != null) {
                     throw new AssertionError("epoch " + epoch + " has two primaries: " + other.name + " and " + name);
                 }
+            }
+        }
+
+        private void checkRecovery() {
+            if (role != ReplicaRole.RECOVERING && replica.getEndPosition() < savedPositionAtStart) {
+                throw new AssertionError(
+                        name + " recovered without the entries saved up to position " + savedPositionAtStart);
             }
         }
 

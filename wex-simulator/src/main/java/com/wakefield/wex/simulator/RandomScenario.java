@@ -48,15 +48,21 @@ final class RandomScenario {
         log.capture(simulation, () -> {
             RunLog.trace("simulator", parameters);
             try (SimulatedExchange exchange = new SimulatedExchange(simulation, parameters)) {
-                new RandomScenario(simulation, exchange).runLoadAndFaults();
-                RunLog.trace("simulator", "load and faults have ended");
-                if (simulation.getRandom().nextBoolean()) {
-                    exchange.waitUntilRecovered();
-                    new LastingFailure(exchange).verifyAvailability();
-                }
-                exchange.verify();
+                new RandomScenario(simulation, exchange).runPhases();
             }
         });
+    }
+
+    private void runPhases() {
+        runLoadAndFaults();
+        RunLog.trace("simulator", "load and faults have ended");
+        exchange.waitUntilRecovered();
+        injector.restartCorruptedNodes();
+        if (random.nextBoolean()) {
+            exchange.waitUntilRecovered();
+            new LastingFailure(exchange).verifyAvailability();
+        }
+        exchange.verify();
     }
 
     private void runLoadAndFaults() {

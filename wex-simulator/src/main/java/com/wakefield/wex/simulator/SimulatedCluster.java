@@ -75,10 +75,14 @@ final class SimulatedCluster {
         return nodes.stream().filter(node -> node.getConfig().kind() == kind).toList();
     }
 
-    List<ClusterNode> getReplicas(int partition) {
-        return getNodes(NodeKind.REPLICA).stream()
+    List<ClusterNode> getNodes(NodeKind kind, int partition) {
+        return getNodes(kind).stream()
                 .filter(node -> node.getConfig().partition() == partition)
                 .toList();
+    }
+
+    List<ClusterNode> getReplicas(int partition) {
+        return getNodes(NodeKind.REPLICA, partition);
     }
 
     /** Returns the endpoints at which the nodes of {@code kind} offer {@code service}, starting with a random one. */

@@ -34,6 +34,7 @@ final class SimulatedExchange implements AutoCloseable {
     private final List<Member> traders;
     private final List<Member> members;
     private final List<Subscriber> subscribers;
+    private final List<ItchReader> itchReaders;
     private final List<SupervisedProcess> processes;
     private long nextPollNs;
 
@@ -49,7 +50,11 @@ final class SimulatedExchange implements AutoCloseable {
         subscribers = IntStream.range(0, cluster.getNodes(NodeKind.RELAY).isEmpty() ? 0 : 2)
                 .mapToObj(index -> new Subscriber(cluster, index))
                 .toList();
-        processes = Stream.of(cluster.getNodes(), members, subscribers)
+        itchReaders = IntStream.range(
+                        0, subscribers.isEmpty() ? 0 : cluster.getMonitors().size())
+                .mapToObj(partition -> new ItchReader(cluster, partition))
+                .toList();
+        processes = Stream.of(cluster.getNodes(), members, subscribers, itchReaders)
                 .<SupervisedProcess>flatMap(List::stream)
                 .toList();
         processes.forEach(SupervisedProcess::start);
@@ -95,6 +100,7 @@ final class SimulatedExchange implements AutoCloseable {
                 .anyMatch(monitor -> monitor.getExpectedResults().hasUnfinishedMassCancel())) {
             throw new AssertionError("a mass cancel was never finished");
         }
+        waitForAll(itchReaders, ItchReader::isCaughtUp, RECOVERY_TIMEOUT, "showing every trade");
         waitForAll(cluster.getNodes(NodeKind.REPLICA), this::hasWholeJournal, RECOVERY_TIMEOUT, "storing every entry");
         HistoryCheck.checkHistories(this);
     }
@@ -143,7 +149,8 @@ final class SimulatedExchange implements AutoCloseable {
         throw new AssertionError("no progress: partition " + listing.partition() + " accepts no order of " + trader);
     }
 
-    private <T> void waitForAll(List<T> subjects, Predicate<T> condition, Duration timeout, String description) {
+    /** Runs until {@code condition} holds for all {@code subjects}, and fails after {@code timeout}. */
+    <T> void waitForAll(List<T> subjects, Predicate<T> condition, Duration timeout, String description) {
         nextPollNs = simulation.getNowNs() + POLL_INTERVAL_NS;
         if (!simulation.tryRunUntil(() -> isPollDue() && subjects.stream().allMatch(condition), timeout)) {
             throw new AssertionError("no progress: "
