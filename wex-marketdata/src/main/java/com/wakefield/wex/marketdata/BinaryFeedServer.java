@@ -46,6 +46,9 @@ final class BinaryFeedServer implements Acceptor {
     private static final ConnectionOptions CONNECTION_OPTIONS = new ConnectionOptions(
             16 * 1024, FeedLimits.MAX_PENDING_BYTES, MILLISECONDS.toNanos(250), FeedLimits.IDLE_TIMEOUT_NS);
 
+    /** Lets a child relay decode the start of a large round while its parent still encodes the rest. */
+    private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
+
     private final Conflator conflator;
     private final int tradingDay;
     private final Map<String, String> passwords = new HashMap<>();
@@ -145,6 +148,9 @@ final class BinaryFeedServer implements Acceptor {
                     .symbol(topic.getBook().getSymbol())
                     .changedSinceNs(changedSinceNs)
                     .stale(Booleans.encode(topic.getBook().isStale()));
+            if (connection.getPendingBytes() >= FLUSH_THRESHOLD_BYTES) {
+                connection.flush();
+            }
             return Frame.HEADER_LENGTH + BookUpdateEncoder.BLOCK_LENGTH + payload.capacity();
         }
 

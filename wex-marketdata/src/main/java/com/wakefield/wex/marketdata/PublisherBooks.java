@@ -15,13 +15,20 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A publisher's own copy of its partition's matcher, as the source of its conflated feed. */
 final class PublisherBooks implements BookSource, AutoCloseable {
+    private static final long ALL_SIDES = -1;
+
     private final MatchingEngine engine = new MatchingEngine(this::onReport);
     private final Conflator conflator;
     private final LevelCopier levelCopier = new LevelCopier();
+
+    // By symbol, a bit set of the sides with an event since the last read. Walking a side is most of the cost of
+    // publishing a book.
+    private final Long2LongHashMap changedSides = new Long2LongHashMap(ALL_SIDES);
     private int publishedBookCount;
     private boolean current;
 
@@ -58,14 +65,15 @@ final class PublisherBooks implements BookSource, AutoCloseable {
     }
 
     @Override
-    public void readBook(Book target) {
+    public void readBook(Book previous, Book target) {
         OrderBook book = requireNonNull(engine.findBook(target.getSymbol()));
         target.setLastEvent(book.getSymbolSequence(), book.getLastEventTimestampNs());
         target.setTrades(book.getVolume(), book.getTradeCount(), book.getLastTradePrice(), book.getLastTradeQuantity());
         target.setStatus(TradingStatus.TRADING);
         target.setStale(!current);
-        levelCopier.copySide(book, Side.BUY, target.getBids());
-        levelCopier.copySide(book, Side.SELL, target.getAsks());
+        readSide(book, Side.BUY, previous.getBids(), target.getBids());
+        readSide(book, Side.SELL, previous.getAsks(), target.getAsks());
+        changedSides.put(book.getSymbol(), 0);
     }
 
     @Override
@@ -73,9 +81,24 @@ final class PublisherBooks implements BookSource, AutoCloseable {
         engine.close();
     }
 
+    private void readSide(OrderBook book, Side side, BookSide previous, BookSide target) {
+        if ((changedSides.get(book.getSymbol()) & side.value()) == 0) {
+            target.copyFrom(previous);
+        } else {
+            levelCopier.copySide(book, side, target);
+        }
+    }
+
     private void onReport(ReportDecoder report) {
         if (report.symbolSequence() != 0) {
-            conflator.markChanged(report.symbol(), report.timestampNs());
+            long symbol = report.symbol();
+            long sides = changedSides.get(symbol);
+            if ((sides & report.sideRaw()) == 0) {
+                changedSides.put(symbol, sides | report.sideRaw());
+            }
+            if (sides == 0) {
+                conflator.markChanged(symbol, report.timestampNs());
+            }
         }
     }
 

@@ -5,7 +5,6 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
@@ -51,11 +50,10 @@ public final class PublisherNode implements Node {
     }
 
     private final class JournalListener implements JournalFollower.Listener {
-        private final Frame input = new Frame();
 
         @Override
         public void onEntry(LogRecord entry) {
-            entry.forEachInput(input, itchFeed);
+            itchFeed.applyEntry(entry);
             books.publishNewListings();
             if (checkpointer.isDue(entry.getEndPosition())) {
                 checkpointer.saveState(new JournalCursor(entry.getEpoch(), entry.getEndPosition()));

@@ -109,7 +109,7 @@ public final class RelayNode implements Node {
         }
 
         @Override
-        public void readBook(Book target) {
+        public void readBook(Book previous, Book target) {
             target.copyFrom(requireNonNull(getLink(target.getSymbol()).findBook(target.getSymbol())));
         }
 

@@ -50,7 +50,7 @@ public final class BookSide {
                 .toString();
     }
 
-    void copyFrom(BookSide source) {
+    public void copyFrom(BookSide source) {
         levelCount = source.levelCount;
         System.arraycopy(source.words, 0, words, 0, WORDS_PER_LEVEL * levelCount);
     }

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * resume on their old connections, without a reconnection storm.
  */
 final class FeedConnector {
+    /** One read can take a whole credit window, so that a busy relay's long iterations do not throttle its upstream. */
     private static final ConnectionOptions CONNECTION_OPTIONS =
-            new ConnectionOptions(64 * 1024, 4 << 20, SECONDS.toNanos(5), SECONDS.toNanos(60));
+            new ConnectionOptions(1 << 20, 4 << 20, SECONDS.toNanos(5), SECONDS.toNanos(60));
 
     /** Attempts are delayed by a random time up to a bound, which doubles from this value after each failure. */
     private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(200);

@@ -10,6 +10,8 @@ public interface BookSource {
     /** {@code symbol} has lost its last subscriber. */
     default void unsubscribe(long symbol) {}
 
-    /** Overwrites {@code target} with the latest state of its symbol. */
-    void readBook(Book target);
+    /**
+     * Overwrites {@code target} with the latest state of its symbol. {@code previous} is the result of the last call.
+     */
+    void readBook(Book previous, Book target);
 }

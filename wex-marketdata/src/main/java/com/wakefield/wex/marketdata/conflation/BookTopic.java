@@ -85,7 +85,7 @@ public final class BookTopic {
             Book reused = previous;
             previous = current;
             current = reused;
-            source.readBook(current);
+            source.readBook(previous, current);
             version++;
             changed = false;
             available = true;

@@ -16,6 +16,7 @@ public final class Conflator {
     private final Long2ObjectHashMap<BookTopic> topicsBySymbol = new Long2ObjectHashMap<>();
     private int connectionCount;
     private int subscriptionCount;
+    private long earliestAlignedRoundNs;
 
     public Conflator(EventLoop loop, List<Listing> listings, BookSource source, FeedLimits limits) {
         this.loop = loop;
@@ -67,6 +68,20 @@ public final class Conflator {
 
     List<BookTopic> getTopics() {
         return topics;
+    }
+
+    long getEarliestAlignedRoundNs() {
+        return Math.max(earliestAlignedRoundNs, loop.getNowNs());
+    }
+
+    /**
+     * Postpones the next rounds of all sessions with short intervals by the duration of the round that began at
+     * {@code startNs}. Otherwise rounds that outlast their interval would starve the node's input, and it would never
+     * catch up.
+     */
+    void chargeAlignedRound(long startNs) {
+        long endNs = loop.getClock().getMonotonicNs();
+        earliestAlignedRoundNs = Math.max(earliestAlignedRoundNs, endNs) + (endNs - startNs);
     }
 
     boolean reserveSubscriptions(int count) {

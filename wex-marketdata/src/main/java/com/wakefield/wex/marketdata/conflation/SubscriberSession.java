@@ -39,8 +39,7 @@ public final class SubscriberSession {
         this.sink = sink;
         this.depth = conflation.depth();
         this.intervalNs = Math.max(1, MILLISECONDS.toNanos(conflation.intervalMs()));
-        this.phaseNs =
-                intervalNs <= MAX_ALIGNED_INTERVAL_NS ? 0 : loop.getRandom().nextLong(intervalNs);
+        this.phaseNs = isAligned() ? 0 : loop.getRandom().nextLong(intervalNs);
         this.roundTimer = loop.createTimer(this::startRound);
         this.imageTimer = loop.createTimer(this::continueRound);
     }
@@ -101,7 +100,7 @@ public final class SubscriberSession {
         } else {
             dirtyQueue.addLast(subscription);
             if (!roundTimer.isScheduled()) {
-                roundTimer.schedule(intervalNs - (loop.getNowNs() + phaseNs) % intervalNs);
+                scheduleRound();
             }
         }
     }
@@ -145,9 +144,22 @@ public final class SubscriberSession {
         conflator.releaseSubscription();
     }
 
+    private boolean isAligned() {
+        return intervalNs <= MAX_ALIGNED_INTERVAL_NS;
+    }
+
+    private void scheduleRound() {
+        long earliestNs = isAligned() ? conflator.getEarliestAlignedRoundNs() : loop.getNowNs();
+        roundTimer.schedule(earliestNs + intervalNs - (earliestNs + phaseNs) % intervalNs - loop.getNowNs());
+    }
+
     private void startRound() {
+        long startNs = loop.getClock().getMonotonicNs();
         roundRemainingCount = dirtyQueue.size();
         continueRound();
+        if (isAligned()) {
+            conflator.chargeAlignedRound(startNs);
+        }
     }
 
     private void continueRound() {

@@ -4,9 +4,8 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
-import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A partition's order-by-order feed and its GLIMPSE snapshots. The messages are a pure function of the journal, so
  * every publisher of the partition has the same bytes at the same sequence numbers.
  */
-public final class ItchFeed implements InputHandler, AutoCloseable {
+public final class ItchFeed implements AutoCloseable {
     private static final int MAX_ITCH_READERS = 32;
     private static final int MAX_GLIMPSE_READERS = 4;
 
@@ -24,10 +23,12 @@ public final class ItchFeed implements InputHandler, AutoCloseable {
     private final ItchEncoder encoder;
     private final GlimpseSnapshots snapshots;
     private final SoupServer itchServer;
-    private long timestampNs;
+    private final InputHandler controlInputListener = (timestampNs, input) -> announceReferenceData();
+    private int announcedTradingDay;
+    private int announcedBookCount;
     private boolean current;
 
-    /** Creates the feed of {@code engine}, whose every input must from now on go through {@link #onInput}. */
+    /** Creates the feed of {@code engine}, whose every entry must from now on go through {@link #applyEntry}. */
     public ItchFeed(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node, MatchingEngine engine) {
         this.engine = engine;
         this.log = new ItchLog(disk);
@@ -40,18 +41,10 @@ public final class ItchFeed implements InputHandler, AutoCloseable {
         engine.setBookListener(encoder);
     }
 
-    /** Applies {@code input} to the matcher and appends the resulting messages. */
-    @Override
-    public void onInput(long timestampNs, Frame input) {
-        if (this.timestampNs != timestampNs) {
-            this.timestampNs = timestampNs;
-            encoder.setTimestamp(timestampNs);
-        }
-        if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
-            engine.onInput(timestampNs, input);
-        } else {
-            onControlInput(input);
-        }
+    /** Applies {@code entry} to the matcher and appends the resulting messages. */
+    public void applyEntry(LogRecord entry) {
+        encoder.setTimestamp(entry.getTimestampNs());
+        engine.onEntry(entry, controlInputListener);
     }
 
     /** ITCH cannot mark data as stale, so a publisher that is not current makes its readers move to a standby. */
@@ -70,6 +63,8 @@ public final class ItchFeed implements InputHandler, AutoCloseable {
     /** Continues an earlier process's feed from {@code position}, which must correspond to the matcher's state. */
     public void resumeAt(ItchPosition position) {
         log.resumeAt(position);
+        announcedTradingDay = engine.getTradingDay();
+        announcedBookCount = engine.getBooks().size();
     }
 
     /** Writes all messages to the file, and returns the position after them. */
@@ -87,19 +82,17 @@ public final class ItchFeed implements InputHandler, AutoCloseable {
         log.close();
     }
 
-    private void onControlInput(Frame input) {
-        int previousTradingDay = engine.getTradingDay();
-        int previousBookCount = engine.getBooks().size();
-        engine.onInput(timestampNs, input);
-        if (engine.getTradingDay() != previousTradingDay) {
+    private void announceReferenceData() {
+        if (announcedTradingDay != engine.getTradingDay()) {
+            announcedTradingDay = engine.getTradingDay();
             encoder.writeStartOfDay();
         }
         if (engine.getBooks().size() > ItchEncoder.MAX_SYMBOL_COUNT) {
             throw new IllegalStateException(
                     "ITCH supports at most " + ItchEncoder.MAX_SYMBOL_COUNT + " symbols per partition");
         }
-        if (engine.getBooks().size() > previousBookCount) {
-            encoder.writeListing(engine.getBooks().get(previousBookCount));
+        while (announcedBookCount < engine.getBooks().size()) {
+            encoder.writeListing(engine.getBooks().get(announcedBookCount++));
         }
     }
 

@@ -131,7 +131,7 @@ class SubscriberSessionTest {
         }
 
         @Override
-        public void readBook(Book target) {
+        public void readBook(Book previous, Book target) {
             readCount++;
         }
 
