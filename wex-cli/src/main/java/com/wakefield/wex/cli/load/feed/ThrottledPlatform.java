@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.load.feed;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.Endpoint;
@@ -10,12 +11,19 @@ import com.wakefield.wex.transport.Platform;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The operating system's platform, with an event loop whose outgoing connections use {@link ThrottledSocket}s. */
 final class ThrottledPlatform implements Platform, Network {
+    /**
+     * The loop sleeps instead of blocking in the selector, or on loopback each write of a relay would pay for a
+     * wake-up.
+     */
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
     private final Platform system = new SystemPlatform();
     private final int readBytesPerSecond;
     private final EventLoop loop;
@@ -48,7 +56,8 @@ final class ThrottledPlatform implements Platform, Network {
 
     @Override
     public int poll(long timeoutNs) {
-        return system.getNetwork().poll(timeoutNs);
+        LockSupport.parkNanos(timeoutNs == 0 ? 0 : POLL_INTERVAL_NS);
+        return system.getNetwork().poll(0);
     }
 
     @Override
