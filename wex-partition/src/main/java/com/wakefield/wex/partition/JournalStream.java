@@ -3,6 +3,7 @@ package com.wakefield.wex.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.replication.Replica;
@@ -46,6 +47,10 @@ final class JournalStream {
             return 0;
         }
         int length = cursor.poll(replica.getSavedPosition());
+        if (cursor.isMisaligned()) {
+            connection.disconnect(
+                    DisconnectReason.PROTOCOL_ERROR, "no entry starts at position " + cursor.getPosition());
+        }
         if (length > 0 && cursor.getPosition() == replica.getSavedPosition()) {
             pacingTimer.schedule(SEND_INTERVAL_NS);
         }

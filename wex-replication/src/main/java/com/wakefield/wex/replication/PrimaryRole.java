@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.AppendEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
 import com.wakefield.wex.protocol.codec.FollowResponseEncoder;
 import com.wakefield.wex.protocol.codec.FollowResult;
@@ -150,6 +151,10 @@ final class PrimaryRole {
                 return 0;
             }
             int length = cursor.poll(journal.getEndPosition());
+            if (cursor.isMisaligned()) {
+                connection.disconnect(
+                        DisconnectReason.PROTOCOL_ERROR, "no entry starts at position " + cursor.getPosition());
+            }
             if (announcedStoredPosition != storage.getSyncer().getStoredPosition()) {
                 fillHeader(connection.append(appendEncoder));
             }

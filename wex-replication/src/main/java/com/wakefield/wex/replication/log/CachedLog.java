@@ -109,13 +109,20 @@ public abstract class CachedLog implements AutoCloseable {
         return (int) position & (sizes.cacheLength() - 1);
     }
 
-    /** Returns the length of the whole cached records from {@code position} that are contiguous and fit one batch. */
+    /**
+     * Returns the length of the whole cached records from {@code position} that are contiguous and fit one batch, or 0
+     * if no record starts there.
+     */
     final int getCachedBatchLength(long position, long limitPosition, int maxLength) {
         int offset = getCacheOffset(position);
         int length = 0;
         while (position + length < limitPosition && offset + length < sizes.cacheLength()) {
-            int recordLength = cache.getRecord(offset + length).getLength();
-            if (length + recordLength > maxLength) {
+            LogRecord record = cache.getRecord(offset + length);
+            int recordLength = record.getLength();
+            boolean isRecordStart = record.getPosition() == position + length
+                    && recordLength >= LogRecord.HEADER_LENGTH
+                    && recordLength <= LogRecord.MAX_LENGTH;
+            if (!isRecordStart || length + recordLength > maxLength) {
                 break;
             }
             length += recordLength;

@@ -27,6 +27,7 @@ public final class LogCursor {
     private int loadedLength;
     private long nextLoadNs;
     private long position;
+    private boolean misaligned;
 
     public LogCursor(EventLoop loop, CachedLog log, long position, BatchHandler handler) {
         this.loop = loop;
@@ -37,6 +38,11 @@ public final class LogCursor {
 
     public long getPosition() {
         return position;
+    }
+
+    /** Returns whether {@link #poll} found that the position, which a peer chose, is in the middle of a record. */
+    public boolean isMisaligned() {
+        return misaligned;
     }
 
     /**
@@ -54,7 +60,10 @@ public final class LogCursor {
             handler.onRecords(requireNonNull(loaded).getBuffer(), 0, length);
         } else if (log.isCached(position)) {
             length = log.getCachedBatchLength(position, limitPosition, RecordBuffer.BATCH_LENGTH);
-            handler.onRecords(log.getCache().getBuffer(), log.getCacheOffset(position), length);
+            misaligned = length == 0;
+            if (!misaligned) {
+                handler.onRecords(log.getCache().getBuffer(), log.getCacheOffset(position), length);
+            }
         } else {
             startLoad(position, limitPosition);
         }
