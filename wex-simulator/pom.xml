@@ -41,6 +41,12 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer</artifactId>
+      <version>0.30.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -54,7 +60,7 @@
           </systemPropertyVariables>
         </configuration>
       </plugin>
-      <!-- The class path for the simulate script. -->
+      <!-- The class path for the simulate and fuzz scripts. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
@@ -68,6 +74,17 @@
             <goals>
               <goal>build-classpath</goal>
             </goals>
+          </execution>
+          <execution>
+            <id>test-classpath</id>
+            <phase>test-compile</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>test</includeScope>
+              <outputFile>${project.build.directory}/test-classpath.txt</outputFile>
+            </configuration>
           </execution>
         </executions>
       </plugin>

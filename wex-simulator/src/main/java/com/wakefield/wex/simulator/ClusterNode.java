@@ -31,6 +31,7 @@ final class ClusterNode extends SupervisedProcess {
     private NodeConfig config;
     private @Nullable Node node;
     private DataState dataState = DataState.INTACT;
+    private boolean checksInvariants = true;
 
     ClusterNode(SimulatedCluster cluster, SimulatedHost host, NodeConfig config) {
         super(host);
@@ -61,6 +62,11 @@ final class ClusterNode extends SupervisedProcess {
     /** Records that data was lost or corrupted. The mark remains until a later process is ready. */
     void markDamaged() {
         dataState = DataState.DAMAGED;
+    }
+
+    /** For tests that leave the fault model. */
+    void disableInvariantChecks() {
+        checksInvariants = false;
     }
 
     boolean isDamaged() {
@@ -94,9 +100,14 @@ final class ClusterNode extends SupervisedProcess {
         if (isDamaged()) {
             dataState = DataState.REPAIRING;
         }
-        Runnable invariantCheck = started instanceof ReplicaNode replicaNode
+        Runnable replicaCheck = started instanceof ReplicaNode replicaNode
                 ? cluster.getMonitor(config.partition()).createCheck(process, replicaNode.getReplica())
                 : () -> {};
+        Runnable invariantCheck = () -> {
+            if (checksInvariants) {
+                replicaCheck.run();
+            }
+        };
         process.setIterationListener(() -> {
             invariantCheck.run();
             if (dataState == DataState.REPAIRING && isReady()) {

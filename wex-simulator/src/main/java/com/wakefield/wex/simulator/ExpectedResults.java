@@ -70,7 +70,9 @@ final class ExpectedResults {
 
     /** BUSY covers every copy sent up to the refused one. Request IDs increase across the clients of a session. */
     private void checkBusyIsFinal(OrderKey key) {
-        if (effectiveRequestIds.getOrDefault(key, Long.MAX_VALUE) <= busyRequestIds.getOrDefault(key, 0L)) {
+        Long effectiveRequestId = effectiveRequestIds.get(key);
+        Long busyRequestId = busyRequestIds.get(key);
+        if (effectiveRequestId != null && busyRequestId != null && effectiveRequestId <= busyRequestId) {
             throw new AssertionError(key + " was answered with BUSY and took effect");
         }
     }

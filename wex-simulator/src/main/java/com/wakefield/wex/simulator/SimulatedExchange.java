@@ -39,10 +39,15 @@ final class SimulatedExchange implements AutoCloseable {
     private long nextPollNs;
 
     SimulatedExchange(Simulation simulation, RunParameters parameters) {
+        this(simulation, parameters, parameters.sessionCount());
+    }
+
+    /** Runs traders for the first {@code traderCount} sessions only. */
+    SimulatedExchange(Simulation simulation, RunParameters parameters, int traderCount) {
         this.simulation = simulation;
         simulation.getNetwork().setSocketBufferBytes(parameters.socketBufferBytes());
         cluster = new SimulatedCluster(simulation, parameters);
-        traders = createMembers(AccessProtocol.NATIVE).toList();
+        traders = createMembers(AccessProtocol.NATIVE).limit(traderCount).toList();
         members = Stream.concat(
                         traders.stream(),
                         createMembers(AccessProtocol.DROP_COPY).limit(1))

@@ -20,6 +20,10 @@ public final class RawSocket implements RawPeer, Socket.Handler {
         socket.setHandler(this);
     }
 
+    public boolean hasInput() {
+        return !input.isEmpty();
+    }
+
     @Override
     public void send(byte[] bytes) {
         output = ByteBuffer.allocate(output.remaining() + bytes.length)

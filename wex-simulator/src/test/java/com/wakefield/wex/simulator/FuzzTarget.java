@@ -1,0 +1,29 @@
+package com.wakefield.wex.simulator;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.Service;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Passes arbitrary bytes to production connection handlers. A finding is an exception from any method. */
+interface FuzzTarget extends AutoCloseable {
+    /** Returns the factories of all targets, by name. */
+    static Map<String, Supplier<FuzzTarget>> getFactories() {
+        Map<String, Supplier<FuzzTarget>> factories = new LinkedHashMap<>();
+        for (Service service : ProbedExchange.SERVICES) {
+            factories.put(EnumNames.format(service), () -> new PortFuzzTarget(service));
+        }
+        factories.put("order-client", ClientFuzzTarget::createForTradingSession);
+        factories.put("feed-client", ClientFuzzTarget::createForFeedClient);
+        return factories;
+    }
+
+    List<byte[]> createSeeds();
+
+    void runInput(byte[] input);
+
+    @Override
+    default void close() {}
+}
