@@ -55,6 +55,13 @@ start_surge() {
   start_load --profile surge --rate "${1:-$(scale_to_cores 1500000)}" --seconds "$2" --subscribers "${SUBSCRIBERS:-2500}"
 }
 
+wait_for_first_order() {
+  until [[ -f $work_directory/run/run.json ]]; do
+    kill -0 "$load_pid" 2>/dev/null || exit_with_error "wex load ended before its first order"
+    sleep 0.1
+  done
+}
+
 # Waits for the load, checks its history, and prints its summary. Fails unless the check is clean.
 finish_load() {
   local status=0
