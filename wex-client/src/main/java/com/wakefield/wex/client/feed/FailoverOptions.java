@@ -11,7 +11,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 public record FailoverOptions(long silenceTimeoutNs, long probeIntervalNs) {
     /** Probes rarely, because the loss of a partition makes every subscriber of every relay probe at once. */
-    public static final FailoverOptions DEFAULTS = new FailoverOptions(MILLISECONDS.toNanos(750), SECONDS.toNanos(30));
+    public static final FailoverOptions DEFAULTS = new FailoverOptions(MILLISECONDS.toNanos(750), SECONDS.toNanos(10));
 
     public FailoverOptions {
         if (silenceTimeoutNs <= 0 || probeIntervalNs <= 0) {

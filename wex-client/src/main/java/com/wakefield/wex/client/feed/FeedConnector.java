@@ -33,6 +33,14 @@ final class FeedConnector {
     private static final long MAX_BACKOFF_NS = SECONDS.toNanos(8);
     private static final long MIN_ATTEMPT_TIMEOUT_NS = SECONDS.toNanos(1);
     private static final long HEARTBEAT_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long MIN_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+    /**
+     * Silence must last this many more event loop iterations, enough to read every ready socket of a process at about
+     * 1,000 each. An overloaded loop would otherwise take its own backlog for silence, and add reconnections to its
+     * load.
+     */
+    private static final int SILENCE_CONFIRMATION_COUNT = 20;
 
     /** Receives the events of the active connection. */
     interface Handler {
@@ -57,6 +65,7 @@ final class FeedConnector {
     private @Nullable Link active;
     private @Nullable Link candidate;
     private int nextServerIndex;
+    private int overdueCheckCount;
     private long backoffNs = MIN_BACKOFF_NS;
     private boolean ready;
     private boolean closed;
@@ -119,8 +128,9 @@ final class FeedConnector {
         }
         long remainingNs =
                 active.connection.getLastFrameNs() + options.failover().silenceTimeoutNs() - loop.getNowNs();
-        boolean silent = remainingNs <= 0;
-        silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : remainingNs);
+        overdueCheckCount = remainingNs > 0 ? 0 : overdueCheckCount + 1;
+        boolean silent = overdueCheckCount > SILENCE_CONFIRMATION_COUNT;
+        silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : Math.max(remainingNs, MIN_CHECK_INTERVAL_NS));
         if (silent != active.silent) {
             active.silent = silent;
             if (silent) {

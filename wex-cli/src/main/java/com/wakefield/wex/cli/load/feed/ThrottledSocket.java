@@ -30,7 +30,9 @@ final class ThrottledSocket implements Socket {
         this.socket = socket;
         this.readListener = readListener;
         this.bytesPerRead = readBytesPerSecond / READS_PER_SECOND;
-        this.readTimer = loop.createTimer(this::onReadTimer);
+        // A read advances the loop's time, so reading inside timers could keep an overloaded loop in them forever.
+        Runnable readTask = this::readIfEnabled;
+        this.readTimer = loop.createTimer(() -> loop.execute(readTask));
     }
 
     void setStalled(boolean stalled) {
@@ -79,8 +81,8 @@ final class ThrottledSocket implements Socket {
         socket.close();
     }
 
-    private void onReadTimer() {
-        if (readable && !stalled) {
+    private void readIfEnabled() {
+        if (readable && !stalled && readTimer.isScheduled()) {
             requireNonNull(handler).onReadable();
         }
     }
