@@ -11,13 +11,14 @@ class ChaosIT extends SystemTestBase {
 
     @Test
     void shouldKeepEveryPromiseUnderRandomFaults() {
-        assertThat(runWex(CHAOS + " --seconds 25 --faults 10")).containsPattern("Result: clean; \\d\\d+ faults");
+        assertThat(runWex(CHAOS + allocatePorts() + " --seconds 25 --faults 10"))
+                .containsPattern("Result: clean; \\d\\d+ faults");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"hot-symbol-failover", "lagging-subscribers", "retry-storm", "replica-set-kill"})
     void shouldKeepEveryPromiseInANamedScenario(String scenario) {
-        assertThat(runWex(CHAOS + " --seconds 10 --scenario " + scenario))
+        assertThat(runWex(CHAOS + allocatePorts() + " --seconds 10 --scenario " + scenario))
                 .containsPattern("Result: clean; [1-9] faults");
     }
 }

@@ -38,7 +38,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldRefuseWhatConflictsWithARunningCluster() throws IOException {
-        runWex(START);
+        runWex(START + allocatePorts());
         String pid =
                 findNodes(hasField("name", "replica-0-0")).get(0).get("pid").asText();
         Path copy = Files.createDirectory(workingDirectory.resolve("copy"));
@@ -57,7 +57,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldShowAPausedNodeAsDownAndStillStopIt() throws IOException, InterruptedException {
-        runWex(START);
+        runWex(START + allocatePorts());
         String pid =
                 findNodes(hasField("name", "replica-0-2")).get(0).get("pid").asText();
 
@@ -71,7 +71,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldNameTheNodeThatCannotStartAndLeaveNothingRunning() throws IOException {
-        runWex(START);
+        runWex(START + allocatePorts());
         JsonNode gateway = findNodes(hasField("kind", "gateway")).get(0);
         Endpoint endpoint = Endpoint.parse(gateway.at("/endpoints/order").asText());
         runWex("cluster stop --dir D");
@@ -102,7 +102,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldRunTheNodesOfAHostForAsLongAsTheirParentLives() {
-        runWex(START);
+        runWex(START + allocatePorts());
         runWex("cluster stop --dir D");
 
         WexProcess host = startWex("node --dir D --host 127.0.0.1 --data-root elsewhere");

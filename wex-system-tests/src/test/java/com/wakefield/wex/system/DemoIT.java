@@ -10,13 +10,14 @@ class DemoIT extends SystemTestBase {
 
     @Test
     void shouldKillAPrimaryAndCheckClean() {
-        assertThat(runWex(DEMO + " --seconds 10")).contains("Killed the primary replica-0-", "Result: clean");
+        assertThat(runWex(DEMO + allocatePorts() + " --seconds 10"))
+                .contains("Killed the primary replica-0-", "Result: clean");
         assertThat(workingDirectory.resolve("work")).isEmptyDirectory();
     }
 
     @Test
     void shouldStopItsNodesAndDeleteItsFilesWhenInterrupted() {
-        WexProcess demo = startWex(DEMO + " --seconds 600");
+        WexProcess demo = startWex(DEMO + allocatePorts() + " --seconds 600");
         demo.waitWhileRunning(() -> demo.readErrors().contains("logging in"));
         List<ProcessHandle> nodes = demo.getHandle().children().toList();
 

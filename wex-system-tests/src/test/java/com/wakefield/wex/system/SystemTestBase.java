@@ -3,12 +3,15 @@ package com.wakefield.wex.system;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.wakefield.wex.cli.cluster.LoopbackPorts;
 import com.wakefield.wex.config.ClusterDirectory;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs wex in a temporary directory, whose cluster directory is called D. A failed test's files are kept. */
 abstract class SystemTestBase {
     static final String SMALL_CLUSTER = "--partitions 2 --gateways 2 --publishers 1 --relays 1 --sessions 20";
+
+    private static final int PORTS_PER_CLUSTER = 40;
+    private static final List<Integer> ALLOCATED_BASE_PORTS = new ArrayList<>();
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path workingDirectory;
@@ -28,6 +34,17 @@ abstract class SystemTestBase {
         if (ClusterDirectory.exists(workingDirectory.resolve("D"))) {
             runWex("cluster stop --dir D");
         }
+    }
+
+    /** Returns a --base-port option. A concurrent test's ports look free while its cluster is starting or stopped. */
+    static synchronized String allocatePorts() {
+        int basePort = IntStream.generate(() -> LoopbackPorts.findFreeRange(PORTS_PER_CLUSTER))
+                .filter(port ->
+                        ALLOCATED_BASE_PORTS.stream().allMatch(other -> Math.abs(port - other) >= PORTS_PER_CLUSTER))
+                .findFirst()
+                .orElseThrow();
+        ALLOCATED_BASE_PORTS.add(basePort);
+        return " --base-port " + basePort;
     }
 
     WexProcess startWex(String commandLine) {

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds free ports for a local cluster. They are below the ephemeral range, so no client takes a dead node's port. */
-final class LoopbackPorts {
+public final class LoopbackPorts {
     static final String HOST = "127.0.0.1";
     static final int FIRST_PORT = 7_000;
     static final int LAST_PORT = 9_999;
@@ -21,7 +21,7 @@ final class LoopbackPorts {
     /**
      * Returns the first port of a free range. It is random, so that clusters created at the same time rarely collide.
      */
-    static int findFreeRange(int portCount) {
+    public static int findFreeRange(int portCount) {
         return ThreadLocalRandom.current()
                 .ints(MAX_ATTEMPTS, FIRST_PORT, LAST_PORT)
                 .filter(basePort -> basePort + portCount - 1 <= LAST_PORT)
