@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
 import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
 import com.wakefield.wex.protocol.codec.RepairResponseEncoder;
 import com.wakefield.wex.replication.log.CachedLog;
+import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Connection;
@@ -74,6 +76,10 @@ final class LogRepairer {
             selectOtherPeer();
         }
         long damagedPosition = log.takeDamagedPosition();
+        if (log.getKind() == LogKind.JOURNAL && damagedPosition >= finalPosition.getAsLong()) {
+            // Perhaps no peer has this entry, and a primary that cannot send it can save nothing after it.
+            throw Journal.createDamageException(damagedPosition);
+        }
         if (damagedPosition >= 0) {
             requestRecords(damagedPosition);
         } else if (verifiedPosition < limitPosition) {

@@ -38,6 +38,12 @@ public final class Journal extends CachedLog {
         preallocator = new SegmentPreallocator(loop, getDirectory(), getEndPosition());
     }
 
+    /** Returns the exception that stops a replica whose unsaved entry at {@code position} is damaged. */
+    public static UncheckedIOException createDamageException(long position) {
+        return new UncheckedIOException(new IOException(
+                "the journal entry at position " + position + " is damaged; restart this replica to repair it"));
+    }
+
     public JournalIndex getIndex() {
         return index;
     }
@@ -106,8 +112,7 @@ public final class Journal extends CachedLog {
     public void truncate(long position) {
         RecordBuffer removed = new RecordBuffer(LogRecord.MAX_LENGTH);
         if (removed.load(getLoopFiles(), position, getEndPosition()) == 0) {
-            throw new UncheckedIOException(new IOException(
-                    "the journal entry at position " + position + " is damaged; restart this replica to repair it"));
+            throw createDamageException(position);
         }
         index.removeFrom(removed.getRecord(0));
         getDirectory().truncate(position);
