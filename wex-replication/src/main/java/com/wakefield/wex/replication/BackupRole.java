@@ -78,6 +78,7 @@ final class BackupRole {
     }
 
     void doWork() {
+        snapshotTransfer.poll();
         if (primary == null) {
             startFollowing();
         } else if (reconciled) {
@@ -105,8 +106,11 @@ final class BackupRole {
                 truncateJournal(hasCommonEpoch ? Math.min(ownEnd.position(), response.position()) : ownEnd.position());
                 sendFollowRequest(peer, true);
             }
-            case INSTALL_SNAPSHOT ->
+            case INSTALL_SNAPSHOT -> {
+                // This journal is a prefix of the entries that the snapshot covers.
+                state.advanceSavedPosition(journal.getEndPosition());
                 snapshotTransfer.download(peer, response.position(), installed -> sendFollowRequest(peer, installed));
+            }
             default -> throw new ProtocolException("undefined follow result " + response.resultRaw());
         }
     }

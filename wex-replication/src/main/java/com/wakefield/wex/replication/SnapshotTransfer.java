@@ -6,7 +6,9 @@ import com.wakefield.wex.protocol.codec.SnapshotChunkDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
+import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
@@ -38,6 +40,7 @@ final class SnapshotTransfer<S extends StateMachine> {
         private final long position;
         private final Consumer<Boolean> onComplete;
         private long fileOffset;
+        private boolean started;
 
         Download(Connection connection, long position, Consumer<Boolean> onComplete) {
             this.connection = connection;
@@ -56,9 +59,30 @@ final class SnapshotTransfer<S extends StateMachine> {
     /** Downloads and installs the snapshot at {@code position}. {@code onComplete} gets false if it is damaged. */
     void download(Peer primary, long position, Consumer<Boolean> onComplete) {
         LOG.info("downloading the snapshot at position {} from {}", position, primary);
-        Download started = new Download(primary.getConnection(), position, onComplete);
-        download = started;
-        worker.execute(() -> disk.delete(DOWNLOAD_FILE_NAME), () -> requestChunk(started));
+        download = new Download(primary.getConnection(), position, onComplete);
+    }
+
+    /**
+     * Starts a requested download once the output of the whole local journal is durable. Installing a snapshot skips
+     * any output that is still to be derived, and only one other replica is certain to have or derive it.
+     */
+    void poll() {
+        Download current = download;
+        if (current == null || current.started || !storage.hasSubmittedAllOutput()) {
+            return;
+        }
+        current.started = true;
+        OutputLog outputLog = storage.getOutputLog();
+        long startPosition = storage.getRestoredOutputPosition();
+        long endPosition = outputLog.getEndPosition();
+        Runnable prepareFiles = () -> {
+            try (SegmentFiles files = outputLog.openFiles()) {
+                files.sync(startPosition, endPosition);
+            }
+            disk.delete(DOWNLOAD_FILE_NAME);
+        };
+        // Passing through the I/O thread waits for the submitted output writes.
+        outputLog.accessFiles(files -> prepareFiles, task -> worker.execute(task, () -> requestChunk(current)));
     }
 
     void cancelDownload() {

@@ -87,6 +87,12 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return restoredOutputPosition;
     }
 
+    /** Returns whether every entry of the journal is applied, and its output passed to the I/O thread. */
+    boolean hasSubmittedAllOutput() {
+        return applier.getPosition() == journal.getEndPosition()
+                && outputLog.getSubmittedPosition() == outputLog.getEndPosition();
+    }
+
     /** Starts the background work that is due. */
     void poll(long nowNs) {
         syncer.poll(nowNs);

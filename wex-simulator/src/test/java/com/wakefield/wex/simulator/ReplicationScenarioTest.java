@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
@@ -117,6 +118,43 @@ class ReplicationScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldStopAPrimaryThatCannotReadAnEntryThatOnlyItHas() {
+        backups.forEach(ClusterNode::crash);
+        long entryPosition = cluster.getMonitor(0).getSavedPosition();
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        primary.crash();
+        primary.start();
+        simulation.runFor(ROUND_TRIP);
+
+        primary.markDamaged();
+        primary.getDisk().flipBit(listFiles(primary, "journal-").get(0), entryPosition, 0);
+        backups.forEach(ClusterNode::start);
+        simulation.runUntil(() -> !primary.isRunning(), Duration.ofSeconds(1));
+        exchange.waitUntilRecovered();
+
+        assertOrderIsOpen(order);
+    }
+
+    @Test
+    void shouldKeepAllReportsWhenBothBackupsInstallSnapshotsAndThePrimaryIsLost() {
+        backups.get(0).crash();
+        assertOrdersAreAccepted(500);
+        backups.get(1).getProcess().setWorkerSlowdown(1_000_000);
+        assertOrdersAreAccepted(500);
+        startWithoutBackfill(backups.get(0));
+        backups.get(1).crash();
+        assertOrdersAreAccepted(500);
+        startWithoutBackfill(backups.get(1));
+
+        replicas.forEach(ClusterNode::crash);
+        primary.getDisk().wipe();
+        primary.getDisk().mountSubdirectory(SegmentArchiver.DIRECTORY_NAME).wipe();
+        exchange.waitUntilRecovered();
+
+        assertThat(replicas).allMatch(ClusterNode::isReady);
+    }
+
+    @Test
     void shouldReachTheSameStateFromAnOlderSnapshotWhenEveryNewestOneIsDamaged() {
         assertOrdersAreAccepted(600);
         RequestDecoder order = enterOrder(trader, Side.BUY);
@@ -198,6 +236,14 @@ class ReplicationScenarioTest extends ScriptedScenario {
         formerPrimary.getProcess().resetConnections(1);
         simulation.runUntil(() -> !candidate.hasRole(Node.Role.PRIMARY), SimulatedExchange.RECOVERY_TIMEOUT);
         simulation.runUntil(() -> candidate.hasRole(Node.Role.PRIMARY), SimulatedExchange.RECOVERY_TIMEOUT);
+    }
+
+    private void startWithoutBackfill(ClusterNode replica) {
+        replica.start();
+        simulation.runUntil(() -> !listFiles(replica, "downloaded-snapshot").isEmpty(), Duration.ofSeconds(1));
+        simulation.runUntil(() -> listFiles(replica, "downloaded-snapshot").isEmpty(), Duration.ofSeconds(1));
+        replica.getProcess().setWorkerSlowdown(1_000_000);
+        simulation.runFor(ROUND_TRIP);
     }
 
     private void assertOrderIsOpen(RequestDecoder buyOrder) {
