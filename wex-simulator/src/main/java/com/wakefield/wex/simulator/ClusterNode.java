@@ -149,7 +149,7 @@ final class ClusterNode extends SupervisedProcess {
                 && config.generation() > 1) {
             RunLog.record(getName(), "stopped: the machine has been replaced");
         } else if (isDamaged() && message.contains("is damaged; restart")) {
-            RunLog.record(getName(), "stopped: cannot truncate at a damaged entry");
+            RunLog.record(getName(), "stopped: an unsaved entry is damaged");
         } else {
             throw new AssertionError(getName() + " failed: " + failure, failure);
         }

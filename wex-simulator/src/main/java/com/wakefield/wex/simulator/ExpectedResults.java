@@ -50,11 +50,13 @@ final class ExpectedResults {
         if (report.reportSequence() > getLastReportSequence(report.session())) {
             throw new AssertionError("a client received a report that no saved entry explains: " + report);
         }
-        if (report.reportType() == ReportType.BUSY) {
-            OrderKey key = new OrderKey(report.session(), report.orderId());
-            busyRequestIds.merge(key, report.requestId(), Math::max);
-            checkBusyIsFinal(key);
-        }
+    }
+
+    /** BUSY covers every copy that its receiver has sent, which are those up to {@code lastSentRequestId}. */
+    void checkBusyReport(ReportDecoder report, long lastSentRequestId) {
+        OrderKey key = new OrderKey(report.session(), report.orderId());
+        busyRequestIds.merge(key, lastSentRequestId, Math::max);
+        checkBusyIsFinal(key);
     }
 
     private void onExpectedReport(ReportDecoder report) {
@@ -68,7 +70,7 @@ final class ExpectedResults {
         }
     }
 
-    /** BUSY covers every copy sent up to the refused one. Request IDs increase across the clients of a session. */
+    /** Request IDs increase across the clients of a session. */
     private void checkBusyIsFinal(OrderKey key) {
         Long effectiveRequestId = effectiveRequestIds.get(key);
         Long busyRequestId = busyRequestIds.get(key);

@@ -101,8 +101,11 @@ final class Member extends SupervisedProcess {
         return sessions.get(sessions.size() - 1);
     }
 
-    private boolean hasSent(long requestId) {
-        return sessions.stream().anyMatch(session -> session.hasSent(requestId));
+    private RecordedSession getSender(ReportDecoder answer) {
+        return sessions.stream()
+                .filter(session -> session.hasSent(answer.requestId()))
+                .findAny()
+                .orElseThrow(() -> new AssertionError("no client of the session sent the request of " + answer));
     }
 
     private boolean isEndOfStream(StreamPosition position) {
@@ -111,9 +114,13 @@ final class Member extends SupervisedProcess {
     }
 
     private void onReport(ReportDecoder report) {
-        cluster.getMonitor(report.partition()).getExpectedResults().checkReceivedReport(report);
-        if (report.session() == account.session() && report.requestId() != 0 && !hasSent(report.requestId())) {
-            throw new AssertionError("no client of the session sent the request of " + report);
+        ExpectedResults expected = cluster.getMonitor(report.partition()).getExpectedResults();
+        expected.checkReceivedReport(report);
+        if (report.session() == account.session() && report.requestId() != 0) {
+            RecordedSession sender = getSender(report);
+            if (report.reportType() == ReportType.BUSY) {
+                expected.checkBusyReport(report, sender.getSession().getNextRequestId() - 1);
+            }
         }
         RunLog.count(report.reportType().name());
         if (report.reportType() == ReportType.ACCEPTED) {

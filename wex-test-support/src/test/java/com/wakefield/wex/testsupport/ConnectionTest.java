@@ -119,6 +119,19 @@ class ConnectionTest {
     }
 
     @Test
+    void shouldLoseTheDataInFlightWhenAConnectionIsReset() {
+        client.sendText("lost");
+        client.connection.flush();
+
+        clientProcess.resetConnections(1);
+        simulation.runFor(TIMEOUT);
+
+        assertThat(server.messages).isEmpty();
+        assertThat(server.closeReasons).containsExactly(DisconnectReason.CONNECTION_LOST);
+        assertThat(client.closeReasons).containsExactly(DisconnectReason.CONNECTION_LOST);
+    }
+
+    @Test
     void shouldDeliverBufferedInputWhenAPausedProcessResumes() {
         serverProcess.pause();
         client.sendText("buffered");
