@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Refusal;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -142,6 +143,9 @@ final class SessionConnection implements ConnectionHandler {
     }
 
     private void onStreamOpened(StreamOpenedDecoder stream) {
+        if (stream.nextReportSequence() < 1) {
+            throw new ProtocolException("nextReportSequence " + stream.nextReportSequence() + " is not positive");
+        }
         positions.set(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
         openedPartitions.set(stream.partition());
         highestMark = Math.max(highestMark, stream.highestOrderId());

@@ -2,10 +2,13 @@ package com.wakefield.wex.simulator;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import com.wakefield.wex.testsupport.Frames;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,6 +38,14 @@ class FuzzTargetsTest {
                 }
             }
         });
+    }
+
+    @Test
+    void shouldKeepAClientRunningWhenAStreamOpensAtSequenceZero() {
+        byte[] input = Frames.encode(new StreamOpenedEncoder(), stream -> stream.nextReportSequence(0));
+
+        assertThatNoException()
+                .isThrownBy(() -> ClientFuzzTarget.createForTradingSession().runInput(input));
     }
 
     private byte[] mutateInput(byte[] seed) {
