@@ -14,6 +14,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
@@ -35,13 +36,17 @@ final class NioListener implements Network.Listener {
     private static final long WARNING_INTERVAL_NS = SECONDS.toNanos(10);
 
     private final Selector selector;
+    private final Queue<NioSocket> pacedReadQueue;
     private final Consumer<Socket> acceptor;
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
     private long nextWarningNs = System.nanoTime();
 
-    NioListener(Selector selector, Endpoint requestedEndpoint, Consumer<Socket> acceptor) throws IOException {
+    NioListener(
+            Selector selector, Queue<NioSocket> pacedReadQueue, Endpoint requestedEndpoint, Consumer<Socket> acceptor)
+            throws IOException {
         this.selector = selector;
+        this.pacedReadQueue = pacedReadQueue;
         this.acceptor = acceptor;
         this.channel = ServerSocketChannel.open();
         try {
@@ -89,6 +94,7 @@ final class NioListener implements Network.Listener {
         }
         NioSocket socket = new NioSocket();
         socket.register(selector, accepted);
+        socket.paceFirstReads(pacedReadQueue);
         acceptor.accept(socket);
     }
 

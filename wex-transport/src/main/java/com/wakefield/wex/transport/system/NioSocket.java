@@ -11,15 +11,22 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.Queue;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** A connected or connecting socket of a {@link NioNetwork}. */
 final class NioSocket implements Socket {
+    /** A client's first two writes are its authentication and its login. */
+    private static final int PACED_READ_COUNT = 2;
+
     private @Nullable SelectionKey key;
     private @Nullable Handler handler;
     private @Nullable IOException connectFailure;
     private int interestOps = SelectionKey.OP_READ;
+    private @Nullable Queue<NioSocket> pacedReadQueue;
+    private int remainingPacedReadCount;
+    private boolean readQueued;
 
     /** Starts to connect, and returns false if that failed immediately. */
     boolean connect(Selector selector, Endpoint endpoint) {
@@ -48,6 +55,20 @@ final class NioSocket implements Socket {
         }
     }
 
+    /** Makes the first reads wait in {@code queue} for {@link #runQueuedRead}. */
+    void paceFirstReads(Queue<NioSocket> queue) {
+        pacedReadQueue = queue;
+        remainingPacedReadCount = PACED_READ_COUNT;
+    }
+
+    void runQueuedRead() {
+        readQueued = false;
+        updateInterestOps();
+        if (requireNonNull(key).isValid() && (interestOps & SelectionKey.OP_READ) != 0) {
+            requireNonNull(handler).onReadable();
+        }
+    }
+
     void reportFailure() {
         requireNonNull(handler).onReadable();
     }
@@ -60,9 +81,7 @@ final class NioSocket implements Socket {
     @Override
     public void setInterest(boolean readable, boolean writable) {
         interestOps = (readable ? SelectionKey.OP_READ : 0) | (writable ? SelectionKey.OP_WRITE : 0);
-        if (key != null && key.isValid() && key.interestOps() != SelectionKey.OP_CONNECT) {
-            key.interestOps(interestOps);
-        }
+        updateInterestOps();
     }
 
     @Override
@@ -83,6 +102,23 @@ final class NioSocket implements Socket {
         }
     }
 
+    private void updateInterestOps() {
+        if (key != null && key.isValid() && key.interestOps() != SelectionKey.OP_CONNECT) {
+            key.interestOps(readQueued ? interestOps & ~SelectionKey.OP_READ : interestOps);
+        }
+    }
+
+    private void readOrQueue() {
+        if (remainingPacedReadCount == 0) {
+            requireNonNull(handler).onReadable();
+            return;
+        }
+        remainingPacedReadCount--;
+        readQueued = true;
+        updateInterestOps();
+        requireNonNull(pacedReadQueue).add(this);
+    }
+
     private SocketChannel getChannel() throws IOException {
         if (connectFailure != null) {
             throw connectFailure;
@@ -97,7 +133,7 @@ final class NioSocket implements Socket {
             finishConnect(selectedKey);
         }
         if ((readyOps & SelectionKey.OP_READ) != 0) {
-            requireNonNull(handler).onReadable();
+            readOrQueue();
         }
         if ((readyOps & SelectionKey.OP_WRITE) != 0 && selectedKey.isValid()) {
             requireNonNull(handler).onWritable();
