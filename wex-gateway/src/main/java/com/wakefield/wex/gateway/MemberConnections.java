@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The authenticated connections of a gateway. It bounds their number per account, and their memory in total. */
 final class MemberConnections {
@@ -21,7 +23,7 @@ final class MemberConnections {
 
     private final long maxTotalBufferedBytes;
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
-    private final List<MemberConnection> connections = new ArrayList<>();
+    private final Set<MemberConnection> connections = new LinkedHashSet<>();
 
     MemberConnections(EventLoop loop, long maxTotalBufferedBytes) {
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
@@ -45,9 +47,8 @@ final class MemberConnections {
     }
 
     void remove(MemberConnection connection) {
-        if (getAccountConnections(connection).remove(connection)) {
-            connections.remove(connection);
-        }
+        getAccountConnections(connection).remove(connection);
+        connections.remove(connection);
     }
 
     private List<MemberConnection> getAccountConnections(MemberConnection connection) {

@@ -1,6 +1,7 @@
 package com.wakefield.wex.protocol;
 
 import java.nio.ByteOrder;
+import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -23,6 +24,7 @@ public final class Frame {
 
     private static final int LENGTH_BITS = 24;
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     private DirectBuffer buffer = new UnsafeBuffer();
     private int offset;
@@ -94,8 +96,8 @@ public final class Frame {
 
     /** Decodes the payload as UTF-8, with control characters replaced so that the text is safe to log. */
     public String getPayloadText(MessageDecoderFlyweight decoder) {
-        return buffer.getStringWithoutLengthUtf8(getPayloadOffset(decoder), getPayloadLength(decoder))
-                .replaceAll("\\p{Cc}", "?");
+        String text = buffer.getStringWithoutLengthUtf8(getPayloadOffset(decoder), getPayloadLength(decoder));
+        return CONTROL_CHARACTER.matcher(text).replaceAll("?");
     }
 
     /** Returns the exception to throw when this frame's type is not valid in the receiver's state. */

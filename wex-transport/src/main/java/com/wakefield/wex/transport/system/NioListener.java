@@ -36,17 +36,16 @@ final class NioListener implements Network.Listener {
     private static final long WARNING_INTERVAL_NS = SECONDS.toNanos(10);
 
     private final Selector selector;
-    private final Queue<NioSocket> pacedReadQueue;
+    private final Queue<Runnable> pacedTasks;
     private final Consumer<Socket> acceptor;
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
     private long nextWarningNs = System.nanoTime();
 
-    NioListener(
-            Selector selector, Queue<NioSocket> pacedReadQueue, Endpoint requestedEndpoint, Consumer<Socket> acceptor)
+    NioListener(Selector selector, Queue<Runnable> pacedTasks, Endpoint requestedEndpoint, Consumer<Socket> acceptor)
             throws IOException {
         this.selector = selector;
-        this.pacedReadQueue = pacedReadQueue;
+        this.pacedTasks = pacedTasks;
         this.acceptor = acceptor;
         this.channel = ServerSocketChannel.open();
         try {
@@ -94,7 +93,7 @@ final class NioListener implements Network.Listener {
         }
         NioSocket socket = new NioSocket();
         socket.register(selector, accepted);
-        socket.paceFirstReads(pacedReadQueue);
+        socket.enablePacing(pacedTasks);
         acceptor.accept(socket);
     }
 

@@ -16,12 +16,12 @@ import org.agrona.CloseHelper;
 /** TCP through a {@link Selector}. */
 final class NioNetwork implements Network {
     private static final long NANOS_PER_MILLI = 1_000_000;
-    /** Bounds the time that simultaneous logins take from established connections in each iteration. */
-    private static final int MAX_PACED_READS_PER_POLL = 8;
+    /** Bounds the time that simultaneous logins or logouts take from established connections in each iteration. */
+    private static final int MAX_PACED_TASKS_PER_POLL = 8;
 
     private final Selector selector;
     private final ArrayDeque<NioSocket> failedSockets = new ArrayDeque<>();
-    private final ArrayDeque<NioSocket> pacedReadQueue = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> pacedTasks = new ArrayDeque<>();
 
     NioNetwork() {
         try {
@@ -34,7 +34,7 @@ final class NioNetwork implements Network {
     @Override
     public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
         try {
-            return new NioListener(selector, pacedReadQueue, endpoint, acceptor);
+            return new NioListener(selector, pacedTasks, endpoint, acceptor);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot listen on " + endpoint + ": " + e.getMessage(), e);
         }
@@ -55,13 +55,13 @@ final class NioNetwork implements Network {
         for (int index = 0; index < failedCount; index++) {
             failedSockets.remove().reportFailure();
         }
-        int readCount = Math.min(pacedReadQueue.size(), MAX_PACED_READS_PER_POLL);
-        for (int index = 0; index < readCount; index++) {
-            pacedReadQueue.remove().runQueuedRead();
+        int taskCount = Math.min(pacedTasks.size(), MAX_PACED_TASKS_PER_POLL);
+        for (int index = 0; index < taskCount; index++) {
+            pacedTasks.remove().run();
         }
         try {
-            if (timeoutNs == 0 || failedCount + readCount > 0) {
-                return failedCount + readCount + selector.selectNow(NioNetwork::dispatchKey);
+            if (timeoutNs == 0 || failedCount + taskCount > 0) {
+                return failedCount + taskCount + selector.selectNow(NioNetwork::dispatchKey);
             }
             return selector.select(NioNetwork::dispatchKey, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
         } catch (IOException e) {

@@ -24,9 +24,10 @@ final class NioSocket implements Socket {
     private @Nullable Handler handler;
     private @Nullable IOException connectFailure;
     private int interestOps = SelectionKey.OP_READ;
-    private @Nullable Queue<NioSocket> pacedReadQueue;
+    private @Nullable Queue<Runnable> pacedTasks;
     private int remainingPacedReadCount;
     private boolean readQueued;
+    private boolean closeQueued;
 
     /** Starts to connect, and returns false if that failed immediately. */
     boolean connect(Selector selector, Endpoint endpoint) {
@@ -55,13 +56,13 @@ final class NioSocket implements Socket {
         }
     }
 
-    /** Makes the first reads wait in {@code queue} for {@link #runQueuedRead}. */
-    void paceFirstReads(Queue<NioSocket> queue) {
-        pacedReadQueue = queue;
+    /** Makes the first reads and the close, which cost far more than other reads, wait in {@code queue}. */
+    void enablePacing(Queue<Runnable> queue) {
+        pacedTasks = queue;
         remainingPacedReadCount = PACED_READ_COUNT;
     }
 
-    void runQueuedRead() {
+    private void runQueuedRead() {
         readQueued = false;
         updateInterestOps();
         if (requireNonNull(key).isValid() && (interestOps & SelectionKey.OP_READ) != 0) {
@@ -80,6 +81,9 @@ final class NioSocket implements Socket {
 
     @Override
     public void setInterest(boolean readable, boolean writable) {
+        if (closeQueued) {
+            return;
+        }
         interestOps = (readable ? SelectionKey.OP_READ : 0) | (writable ? SelectionKey.OP_WRITE : 0);
         updateInterestOps();
     }
@@ -97,6 +101,16 @@ final class NioSocket implements Socket {
 
     @Override
     public void close() {
+        if (pacedTasks == null) {
+            closeChannel();
+        } else if (!closeQueued) {
+            setInterest(false, false);
+            closeQueued = true;
+            pacedTasks.add(this::closeChannel);
+        }
+    }
+
+    private void closeChannel() {
         if (key != null) {
             CloseHelper.quietClose(key.channel());
         }
@@ -116,7 +130,7 @@ final class NioSocket implements Socket {
         remainingPacedReadCount--;
         readQueued = true;
         updateInterestOps();
-        requireNonNull(pacedReadQueue).add(this);
+        requireNonNull(pacedTasks).add(this::runQueuedRead);
     }
 
     private SocketChannel getChannel() throws IOException {
@@ -128,14 +142,14 @@ final class NioSocket implements Socket {
 
     private void onSelected() {
         SelectionKey selectedKey = requireNonNull(key);
-        int readyOps = selectedKey.isValid() ? selectedKey.readyOps() : 0;
+        int readyOps = selectedKey.isValid() && !closeQueued ? selectedKey.readyOps() : 0;
         if ((readyOps & SelectionKey.OP_CONNECT) != 0) {
             finishConnect(selectedKey);
         }
         if ((readyOps & SelectionKey.OP_READ) != 0) {
             readOrQueue();
         }
-        if ((readyOps & SelectionKey.OP_WRITE) != 0 && selectedKey.isValid()) {
+        if ((readyOps & SelectionKey.OP_WRITE) != 0 && selectedKey.isValid() && !closeQueued) {
             requireNonNull(handler).onWritable();
         }
     }

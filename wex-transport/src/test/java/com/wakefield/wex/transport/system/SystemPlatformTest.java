@@ -15,12 +15,14 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Socket;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,25 @@ class SystemPlatformTest {
     @AfterEach
     void closeLoop() {
         loop.close();
+    }
+
+    @Test
+    void shouldServeAndCloseMoreNewConnectionsThanOneIterationTakes() {
+        List<Connection> connections = Stream.generate(
+                        () -> loop.connect(listener.getEndpoint(), OPTIONS, CREDENTIALS, client))
+                .limit(50)
+                .toList();
+        loop.runUntil(() -> connections.stream().allMatch(Connection::isOpen), 0);
+        connections.forEach(Connection::close);
+        Endpoint closingServer = loop.getNetwork()
+                .listen(new Endpoint("127.0.0.1", 0), Socket::close)
+                .getEndpoint();
+        Client refused = new Client();
+
+        loop.connect(closingServer, OPTIONS, CREDENTIALS, refused);
+        loop.runUntil(() -> refused.closeReason != null, 0);
+
+        assertThat(refused.closeReason).isEqualTo(DisconnectReason.CONNECTION_LOST);
     }
 
     @Test
