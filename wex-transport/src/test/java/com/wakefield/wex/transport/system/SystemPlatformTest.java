@@ -47,13 +47,18 @@ class SystemPlatformTest {
     }
 
     @Test
-    void shouldServeAndCloseMoreNewConnectionsThanOneIterationTakes() {
+    void shouldAuthenticateMoreConnectionsThanOneIterationTakes() {
         List<Connection> connections = Stream.generate(
                         () -> loop.connect(listener.getEndpoint(), OPTIONS, CREDENTIALS, client))
                 .limit(50)
                 .toList();
         loop.runUntil(() -> connections.stream().allMatch(Connection::isOpen), 0);
-        connections.forEach(Connection::close);
+
+        assertThat(client.closeReason).isNull();
+    }
+
+    @Test
+    void shouldReportASocketThatTheServerClosed() {
         Endpoint closingServer = loop.getNetwork()
                 .listen(new Endpoint("127.0.0.1", 0), Socket::close)
                 .getEndpoint();
