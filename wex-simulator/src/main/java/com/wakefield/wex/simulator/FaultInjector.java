@@ -1,22 +1,17 @@
 package com.wakefield.wex.simulator;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -25,8 +20,7 @@ import java.util.random.RandomGenerator;
  * most one replica of a partition has lost or damaged data at a time.
  */
 final class FaultInjector {
-    private static final long MIN_DURATION_NS = MILLISECONDS.toNanos(1);
-    private static final long MAX_DURATION_NS = MILLISECONDS.toNanos(4_000);
+    private static final long MILLISECOND_NS = MILLISECONDS.toNanos(1);
     private static final int BURSTS_PER_FLOOD = 100;
     private static final int FLOOD_REQUEST_COUNT = 25_000;
 
@@ -34,18 +28,18 @@ final class FaultInjector {
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
-    private final long maxDurationNs;
-    private final List<Runnable> pendingUndoActions = new ArrayList<>();
-    private final Map<String, SimulatedDisk.Image> diskImagesByNode = new HashMap<>();
+    private final UndoSchedule undoSchedule;
+    private final DiskFaults diskFaults;
 
     FaultInjector(SimulatedExchange exchange) {
         this.exchange = exchange;
         this.cluster = exchange.getCluster();
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
-        this.maxDurationNs = simulation.drawLogUniform(50 * MIN_DURATION_NS, MAX_DURATION_NS);
+        this.undoSchedule = new UndoSchedule(simulation);
+        this.diskFaults = new DiskFaults(random, undoSchedule);
         for (SupervisedProcess process : exchange.getProcesses()) {
-            process.setExitListener(() -> scheduleUndo(() -> restart(process)));
+            process.setExitListener(() -> undoSchedule.add(() -> restart(process)));
         }
     }
 
@@ -65,11 +59,11 @@ final class FaultInjector {
             case SLOW_LINKS -> degradeLinks(target, link -> link.setLatencyNs(drawLatencyNs()));
             case LOSSY_LINKS -> degradeLinks(target, link -> link.setLossProbability(random.nextDouble(0.2)));
             case CLOCK_JUMP -> target.getHost().adjustWallClock(drawClockJumpNs());
-            case EMPTY_DISK -> replaceDiskContent((ClusterNode) target, SimulatedDisk::wipe);
-            case OLD_DISK -> rollBackDisk((ClusterNode) target);
-            case BIT_FLIP -> flipBits((ClusterNode) target);
-            case FULL_DISK -> fillDisk(((ClusterNode) target).getDisk());
-            case SLOW_DISK -> slowDownDisk(((ClusterNode) target).getDisk());
+            case EMPTY_DISK -> diskFaults.wipeDisk((ClusterNode) target);
+            case OLD_DISK -> diskFaults.rollBackDisk((ClusterNode) target);
+            case BIT_FLIP -> diskFaults.flipBits((ClusterNode) target);
+            case FULL_DISK -> diskFaults.fillDisk(((ClusterNode) target).getDisk());
+            case SLOW_DISK -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), drawLatencyNs() / 4);
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
             case FAILOVER ->
                 getReplicaSet(target).stream()
@@ -85,16 +79,13 @@ final class FaultInjector {
         }
     }
 
-    /** Takes the image to which a later {@link Fault#OLD_DISK} rolls back the disk of {@code node}. */
-    void saveDiskImage(ClusterNode node) {
-        diskImagesByNode.put(node.getName(), node.getDisk().createImage());
+    DiskFaults getDiskFaults() {
+        return diskFaults;
     }
 
     /** Ends every fault. A process that still fails from an earlier one is restarted at once. */
     void undoAll() {
-        while (!pendingUndoActions.isEmpty()) {
-            pendingUndoActions.remove(0).run();
-        }
+        undoSchedule.runAll();
         exchange.getProcesses()
                 .forEach(process -> process.setExitListener(() -> simulation.schedule(0, process::start)));
     }
@@ -112,7 +103,7 @@ final class FaultInjector {
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
             case EMPTY_DISK, BIT_FLIP -> mayLoseData(target);
-            case OLD_DISK -> mayLoseData(target) && diskImagesByNode.containsKey(target.getName());
+            case OLD_DISK -> mayLoseData(target) && diskFaults.hasImage((ClusterNode) target);
             case REPLACE_MACHINE -> mayLoseData(target) && target.isRunning();
             default -> true;
         };
@@ -137,7 +128,7 @@ final class FaultInjector {
         RunLog.trace(target.getName(), "starting");
         target.start();
         if (target instanceof Member trader && random.nextBoolean()) {
-            simulation.schedule(MIN_DURATION_NS / 10, () -> retryRecentRequests(trader));
+            simulation.schedule(MILLISECOND_NS / 10, () -> retryRecentRequests(trader));
         }
     }
 
@@ -148,12 +139,12 @@ final class FaultInjector {
 
     private void crashAtSystemCall(SimulatedProcess process) {
         process.crashAtSystemCall((int) simulation.drawLogUniform(1, 100));
-        scheduleUndo(() -> process.crashAtSystemCall(0));
+        undoSchedule.add(() -> process.crashAtSystemCall(0));
     }
 
     private void pause(SimulatedProcess process) {
         process.pause();
-        scheduleUndo(process::resume);
+        undoSchedule.add(process::resume);
     }
 
     private void cutPower(SupervisedProcess target) {
@@ -179,7 +170,7 @@ final class FaultInjector {
             }
         }
         links.forEach(degradation);
-        scheduleUndo(() -> links.forEach(SimulatedLink::reset));
+        undoSchedule.add(() -> links.forEach(SimulatedLink::reset));
     }
 
     /** Lets {@code primary} write entries that one or both backups miss, then starts an election without a timeout. */
@@ -189,78 +180,34 @@ final class FaultInjector {
                 blockLink(primary, backup);
             }
         }
-        exchange.getTraders().forEach(trader -> sendRequests(trader, random.nextInt(3)));
+        exchange.getTraders().forEach(trader -> trader.sendRandomRequests(random.nextInt(3)));
         SimulatedProcess process = primary.getProcess();
-        simulation.schedule(random.nextLong(MIN_DURATION_NS), () -> process.resetConnections(1));
+        simulation.schedule(random.nextLong(MILLISECOND_NS), () -> process.resetConnections(1));
     }
 
     private void blockLink(SupervisedProcess source, SupervisedProcess target) {
         SimulatedLink link = simulation.getNetwork().getLink(source.getName(), target.getName());
         link.setBlocked(true);
-        scheduleUndo(link::reset);
-    }
-
-    private void replaceDiskContent(ClusterNode node, Consumer<SimulatedDisk> replacement) {
-        node.crash();
-        node.markDamaged();
-        replacement.accept(node.getDisk());
-    }
-
-    private void rollBackDisk(ClusterNode node) {
-        SimulatedDisk.Image image = requireNonNull(diskImagesByNode.get(node.getName()));
-        replaceDiskContent(node, disk -> disk.restoreImage(image));
-    }
-
-    /** The node keeps running on the damaged files, in half of the cases until {@link #restartCorruptedNodes}. */
-    private void flipBits(ClusterNode node) {
-        SimulatedDisk disk = node.getDisk();
-        node.markDamaged();
-        for (int count = random.nextInt(1, 6); count > 0 && !disk.listFiles().isEmpty(); count--) {
-            String name = Choices.pick(random, disk.listFiles());
-            try (DiskFile file = disk.open(name)) {
-                if (file.getSize() > 0) {
-                    long fileOffset = random.nextLong(file.getSize());
-                    RunLog.trace(node.getName(), "flipping a bit of " + name + " at offset " + fileOffset);
-                    disk.flipBit(name, fileOffset, random.nextInt(Byte.SIZE));
-                }
-            }
-            if (name.equals("itch.log")) {
-                // A publisher reports damage to this file, and leaves it to the operator to empty the directory.
-                scheduleUndo(() -> replaceDiskContent(node, SimulatedDisk::wipe));
-            }
-        }
-        if (random.nextBoolean()) {
-            scheduleUndo(node::crash);
-        }
-    }
-
-    private void fillDisk(SimulatedDisk disk) {
-        disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(2_000));
-        scheduleUndo(() -> disk.setCapacityBytes(Long.MAX_VALUE));
-    }
-
-    private void slowDownDisk(SimulatedDisk disk) {
-        disk.setLatencyNs(drawLatencyNs() / 4);
-        scheduleUndo(() -> disk.setLatencyNs(0));
+        undoSchedule.add(link::reset);
     }
 
     private void slowDownWorkers(SimulatedProcess process) {
         process.setWorkerSlowdown((int) simulation.drawLogUniform(10, 500));
-        scheduleUndo(() -> process.setWorkerSlowdown(1));
+        undoSchedule.add(() -> process.setWorkerSlowdown(1));
     }
 
     private void replaceMachine(ClusterNode node) {
         SimulatedProcess replaced = node.replaceMachine();
-        scheduleUndo(() -> {
+        undoSchedule.add(() -> {
             RunLog.trace(node.getName(), "resuming the replaced machine");
             replaced.resume();
-            scheduleUndo(replaced::crash);
+            undoSchedule.add(replaced::crash);
         });
     }
 
     private void startStandby(Member trader) {
-        sendRequests(trader, random.nextInt(20));
-        scheduleUndo(trader.detachProcess()::crash);
+        trader.sendRandomRequests(random.nextInt(20));
+        undoSchedule.add(trader.detachProcess()::crash);
         restart(trader);
     }
 
@@ -271,17 +218,11 @@ final class FaultInjector {
     /** A few bursts are large enough to fill a gateway's output buffer, and come from a member that is not reading. */
     private void sendBurst(Member trader) {
         if (random.nextInt(BURSTS_PER_FLOOD) > 0) {
-            sendRequests(trader, simulation.drawLogUniform(20, 2_000));
+            trader.sendRandomRequests(simulation.drawLogUniform(20, 2_000));
             return;
         }
         cluster.getNodes(NodeKind.GATEWAY).forEach(gateway -> blockLink(gateway, trader));
-        sendRequests(trader, FLOOD_REQUEST_COUNT);
-    }
-
-    private void sendRequests(Member trader, long requestCount) {
-        for (long count = 0; count < requestCount; count++) {
-            trader.send(trader.getGenerator().drawRequest());
-        }
+        trader.sendRandomRequests(FLOOD_REQUEST_COUNT);
     }
 
     private void sendLargeMassCancel(Member trader) {
@@ -296,15 +237,6 @@ final class FaultInjector {
     }
 
     private long drawClockJumpNs() {
-        return (random.nextBoolean() ? 1 : -1) * simulation.drawLogUniform(MIN_DURATION_NS, HOURS.toNanos(48));
-    }
-
-    private void scheduleUndo(Runnable action) {
-        pendingUndoActions.add(action);
-        simulation.schedule(simulation.drawLogUniform(MIN_DURATION_NS, maxDurationNs), () -> {
-            if (pendingUndoActions.remove(action)) {
-                action.run();
-            }
-        });
+        return (random.nextBoolean() ? 1 : -1) * simulation.drawLogUniform(MILLISECOND_NS, HOURS.toNanos(48));
     }
 }

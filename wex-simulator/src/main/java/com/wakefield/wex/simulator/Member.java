@@ -62,6 +62,12 @@ final class Member extends SupervisedProcess {
         }
     }
 
+    void sendRandomRequests(long requestCount) {
+        for (long count = 0; count < requestCount; count++) {
+            send(generator.drawRequest());
+        }
+    }
+
     /** Returns whether every request is answered and every report of the saved entries has arrived. */
     boolean isCaughtUp() {
         if (!hasSession()) {

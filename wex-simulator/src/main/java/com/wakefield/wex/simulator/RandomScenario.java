@@ -71,7 +71,7 @@ final class RandomScenario {
         // Small clusters are cheap to simulate, so they get the densest faults.
         long maxFaultCount = 1_200 / exchange.getCluster().getNodes().size();
         repeatRandomly(durationNs / simulation.drawLogUniform(5, maxFaultCount), this::injectFault);
-        repeatRandomly(durationNs / 20, () -> injector.saveDiskImage(drawNode()));
+        repeatRandomly(durationNs / 20, () -> injector.getDiskFaults().saveDiskImage(drawNode()));
         remainingTransitionFaultCount = Choices.pick(random, List.of(0, 10, 40));
         for (PartitionMonitor monitor : exchange.getCluster().getMonitors()) {
             monitor.setTransitionListener(() -> onReplicaTransition(monitor.getReplicas()));
@@ -98,10 +98,7 @@ final class RandomScenario {
     }
 
     private void sendRequests() {
-        Member trader = Choices.pick(random, exchange.getTraders());
-        for (long count = simulation.drawLogUniform(1, 10); count > 0; count--) {
-            trader.send(trader.getGenerator().drawRequest());
-        }
+        Choices.pick(random, exchange.getTraders()).sendRandomRequests(simulation.drawLogUniform(1, 10));
     }
 
     private void injectFault() {

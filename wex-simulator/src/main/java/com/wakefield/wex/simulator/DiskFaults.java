@@ -1,0 +1,79 @@
+package com.wakefield.wex.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.transport.DiskFile;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The faults of a node's disk. {@link FaultInjector} decides when the fault model allows them. */
+final class DiskFaults {
+    private final RandomGenerator random;
+    private final UndoSchedule undoSchedule;
+    private final Map<String, SimulatedDisk.Image> diskImagesByNode = new HashMap<>();
+
+    DiskFaults(RandomGenerator random, UndoSchedule undoSchedule) {
+        this.random = random;
+        this.undoSchedule = undoSchedule;
+    }
+
+    /** Takes the image to which a later {@link Fault#OLD_DISK} rolls back the disk of {@code node}. */
+    void saveDiskImage(ClusterNode node) {
+        diskImagesByNode.put(node.getName(), node.getDisk().createImage());
+    }
+
+    boolean hasImage(ClusterNode node) {
+        return diskImagesByNode.containsKey(node.getName());
+    }
+
+    void wipeDisk(ClusterNode node) {
+        replaceDiskContent(node, SimulatedDisk::wipe);
+    }
+
+    void rollBackDisk(ClusterNode node) {
+        SimulatedDisk.Image image = requireNonNull(diskImagesByNode.get(node.getName()));
+        replaceDiskContent(node, disk -> disk.restoreImage(image));
+    }
+
+    /** The node keeps running on the damaged files, in half of the cases until after all faults have ended. */
+    void flipBits(ClusterNode node) {
+        SimulatedDisk disk = node.getDisk();
+        node.markDamaged();
+        for (int count = random.nextInt(1, 6); count > 0 && !disk.listFiles().isEmpty(); count--) {
+            String name = Choices.pick(random, disk.listFiles());
+            try (DiskFile file = disk.open(name)) {
+                if (file.getSize() > 0) {
+                    long fileOffset = random.nextLong(file.getSize());
+                    RunLog.trace(node.getName(), "flipping a bit of " + name + " at offset " + fileOffset);
+                    disk.flipBit(name, fileOffset, random.nextInt(Byte.SIZE));
+                }
+            }
+            if (name.equals("itch.log")) {
+                // A publisher reports damage to this file, and leaves it to the operator to empty the directory.
+                undoSchedule.add(() -> wipeDisk(node));
+            }
+        }
+        if (random.nextBoolean()) {
+            undoSchedule.add(node::crash);
+        }
+    }
+
+    void fillDisk(SimulatedDisk disk) {
+        disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(2_000));
+        undoSchedule.add(() -> disk.setCapacityBytes(Long.MAX_VALUE));
+    }
+
+    void slowDownDisk(SimulatedDisk disk, long latencyNs) {
+        disk.setLatencyNs(latencyNs);
+        undoSchedule.add(() -> disk.setLatencyNs(0));
+    }
+
+    private static void replaceDiskContent(ClusterNode node, Consumer<SimulatedDisk> replacement) {
+        node.crash();
+        node.markDamaged();
+        replacement.accept(node.getDisk());
+    }
+}
