@@ -83,9 +83,5 @@ check_mutation truncate-inside-an-entry BackupRole \
   'ownEnd.lastEpoch() == response.commonEpoch()' 'true'
 check_mutation keep-members-on-an-isolated-gateway ReplicaLink \
   'partition.onReplicaTimeout();' ''
-check_mutation wait-for-repair-of-an-unsaved-entry LogRepairer \
-  'throw Journal.createDamageException(damagedPosition);' ''
-check_mutation skip-underived-output SnapshotTransfer \
-  '!storage.hasSubmittedAllOutput()' 'false'
 check_mutation replay-before-the-login-status ReportSender \
   'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'

@@ -1,6 +1,7 @@
 package com.wakefield.wex.simulator;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.NodeKind;
@@ -10,6 +11,7 @@ import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -74,6 +76,7 @@ final class FaultInjector {
             case REPLACE_MACHINE -> replaceMachine((ClusterNode) target);
             case STANDBY_LOGIN -> startStandby((Member) target);
             case RETRY_STORM -> exchange.getTraders().forEach(this::retryRecentRequests);
+            case RETRY_AND_RECONNECT -> retryAndReconnect((Member) target);
             case OVERLOAD -> sendBurst((Member) target);
             case LARGE_MASS_CANCEL -> sendLargeMassCancel((Member) target);
         }
@@ -85,6 +88,8 @@ final class FaultInjector {
 
     /** Ends every fault. A process that still fails from an earlier one is restarted at once. */
     void undoAll() {
+        // Lets the faults that have several steps finish them.
+        simulation.runFor(Duration.ofMillis(10));
         undoSchedule.runAll();
         exchange.getProcesses()
                 .forEach(process -> process.setExitListener(() -> simulation.schedule(0, process::start)));
@@ -98,8 +103,13 @@ final class FaultInjector {
 
     private boolean isApplicable(Fault fault, SupervisedProcess target) {
         return switch (fault) {
-            case CRASH, CRASH_AT_SYSTEM_CALL, PAUSE, RESET_CONNECTIONS, SLOW_WORKERS, STANDBY_LOGIN ->
-                target.isRunning();
+            case CRASH,
+                    CRASH_AT_SYSTEM_CALL,
+                    PAUSE,
+                    RESET_CONNECTIONS,
+                    SLOW_WORKERS,
+                    STANDBY_LOGIN,
+                    RETRY_AND_RECONNECT -> target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
             case EMPTY_DISK, BIT_FLIP -> mayLoseData(target);
@@ -213,6 +223,17 @@ final class FaultInjector {
 
     private void retryRecentRequests(Member trader) {
         trader.getGenerator().getRecentRequests(random.nextInt(1, 40)).forEach(trader::send);
+    }
+
+    /** Loses the connection after a held order's first copy has expired at the gateway, and before its second has. */
+    private void retryAndReconnect(Member trader) {
+        SimulatedProcess process = trader.getProcess();
+        trader.sendRandomRequests(3);
+        simulation.schedule(2 * MILLISECOND_NS, () -> retryRecentRequests(trader));
+        simulation.schedule(MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US) + MILLISECOND_NS, () -> {
+            process.resetConnections(1);
+            cluster.getNodes(NodeKind.GATEWAY).forEach(gateway -> blockLink(trader, gateway));
+        });
     }
 
     /** A few bursts are large enough to fill a gateway's output buffer, and come from a member that is not reading. */
