@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,15 @@ final class BinaryFeedServer implements Acceptor {
     /** Lets a child relay decode the start of a large round while its parent still encodes the rest. */
     private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
 
+    /** Child relays get the status this often, because heartbeats are too rare for their short silence timeout. */
+    private static final long RELAY_STATUS_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
     private final Conflator conflator;
     private final int tradingDay;
     private final Map<String, String> passwords = new HashMap<>();
+    private final Set<String> relayUsernames;
     private final Set<Connection> connections = new LinkedHashSet<>();
+    private final Set<Connection> relayConnections = new LinkedHashSet<>();
     private final BookCodec codec = new BookCodec();
     private final BookTopic.Encoder topImageEncoder = (previous, book) -> codec.encodeImage(book, Book.TOP_DEPTH);
     private final BookTopic.Encoder deepImageEncoder = (previous, book) -> codec.encodeImage(book, Book.MAX_DEPTH);
@@ -70,6 +76,10 @@ final class BinaryFeedServer implements Acceptor {
                         cluster.getAccounts(AccessProtocol.FEED).stream().map(Account::credentials),
                         cluster.getNodes(NodeKind.RELAY).stream().map(cluster::getNodeCredentials))
                 .forEach(credentials -> passwords.put(credentials.username(), credentials.password()));
+        this.relayUsernames = cluster.getNodes(NodeKind.RELAY).stream()
+                .map(relay -> cluster.getNodeCredentials(relay).username())
+                .collect(Collectors.toSet());
+        loop.createTimer(() -> relayConnections.forEach(this::sendStatus)).scheduleRepeating(RELAY_STATUS_INTERVAL_NS);
         loop.listen(endpoint, CONNECTION_OPTIONS, this);
     }
 
@@ -90,6 +100,9 @@ final class BinaryFeedServer implements Acceptor {
     public ConnectionHandler accept(Connection connection, String username) {
         if (conflator.reserveConnection()) {
             connections.add(connection);
+            if (relayUsernames.contains(username)) {
+                relayConnections.add(connection);
+            }
             sendStatus(connection);
         } else {
             connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, conflator.describeConnectionLimit());
@@ -132,6 +145,7 @@ final class BinaryFeedServer implements Acceptor {
         @Override
         public void onClose(Connection source, DisconnectReason reason, String message) {
             if (connections.remove(connection)) {
+                relayConnections.remove(connection);
                 conflator.releaseConnection();
             }
             if (session != null) {

@@ -44,8 +44,12 @@ public final class RelayNode implements Node {
     /** Only the first tier conflates by time. Later tiers forward each batch at once, so depth adds little delay. */
     private static final int FIRST_TIER_INTERVAL_MS = 5;
 
+    /**
+     * The silence timeout is shorter than a subscriber's, because the reconnection delay and the subscriber's
+     * conflation interval come on top of it, and the sum must stay within the one-second catch-up limit.
+     */
     private static final FailoverOptions FAILOVER =
-            new FailoverOptions(FailoverOptions.DEFAULTS.silenceTimeoutNs(), MILLISECONDS.toNanos(250));
+            new FailoverOptions(MILLISECONDS.toNanos(500), MILLISECONDS.toNanos(250));
 
     private final String name;
     private final Map<List<Endpoint>, FeedClient> linksByParents = new LinkedHashMap<>();

@@ -45,6 +45,18 @@ class FeedFailoverTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0"})
+    void shouldLeaveAQuarterOfTheCatchUpLimitAfterASilentUpstreamFailure(String nodeName) {
+        startFeed(1);
+
+        feed.getProcess(nodeName).pause();
+        feed.tradeFor(100);
+        feed.runFor(650);
+
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"replica-", "publisher-", "relay-1-", "relay-2-"})
     void shouldMarkBooksStaleWhileAWholeTierIsFrozen(String namePrefix) {
         startFeed(1);
