@@ -14,6 +14,9 @@ import java.util.List;
  * that spreads children evenly over their first choices, and a failed parent's children over the survivors.
  */
 public final class FeedTopology {
+    /** Relays of one publisher share its work of reading and encoding books, so they are assigned in groups. */
+    private static final int RELAYS_PER_PUBLISHER = 4;
+
     private final ClusterConfig cluster;
 
     public FeedTopology(ClusterConfig cluster) {
@@ -40,7 +43,8 @@ public final class FeedTopology {
             throw new IllegalArgumentException(
                     "relay " + relay.name() + " in tier " + relay.tier() + " has no parent for partition " + partition);
         }
-        return orderByPreference(parents, getRelays(relay.tier()).indexOf(relay));
+        int relayIndex = getRelays(relay.tier()).indexOf(relay);
+        return orderByPreference(parents, relay.tier() == 1 ? relayIndex / RELAYS_PER_PUBLISHER : relayIndex);
     }
 
     List<NodeConfig> getPublishers(int partition) {

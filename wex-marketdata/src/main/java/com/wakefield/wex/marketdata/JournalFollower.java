@@ -66,6 +66,8 @@ final class JournalFollower {
     private long seenEpoch;
     private long position;
     private long lastProgressNs;
+    private long sampledSavedPosition;
+    private long sampleNs;
     private long currentUntilNs;
     private boolean caughtUp;
     private boolean current;
@@ -161,7 +163,19 @@ final class JournalFollower {
             listener.onEntry(entry);
         }
         caughtUp = position == entries.savedPosition();
+        sampleLag(entries.savedPosition());
         updateCurrent();
+    }
+
+    /** Keeps a follower current that never quite reaches the end of a busy journal, but is only briefly behind it. */
+    private void sampleLag(long savedPosition) {
+        if (position >= sampledSavedPosition && position < savedPosition) {
+            if (current) {
+                currentUntilNs = Math.max(currentUntilNs, sampleNs + MAX_CURRENT_LAG_NS);
+            }
+            sampledSavedPosition = savedPosition;
+            sampleNs = loop.getNowNs();
+        }
     }
 
     private final class ReplicaLink implements ConnectionHandler {

@@ -42,7 +42,7 @@ public final class RelayNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
 
     /** Only the first tier conflates by time. Later tiers forward each batch at once, so depth adds little delay. */
-    private static final int FIRST_TIER_INTERVAL_MS = 5;
+    private static final int FIRST_TIER_INTERVAL_MS = 10;
 
     /**
      * The silence timeout is shorter than a subscriber's, because the reconnection delay and the subscriber's

@@ -48,6 +48,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** Three mock replicas that serve one in-memory journal, and the reference books of that journal. */
 final class MockPartition {
     static final int TRADING_DAY = 20270108;
+    static final int ENTRIES_PER_MS = 20;
 
     private static final int SESSION = 1;
     private static final long START_TIME_NS = 1_799_418_600_000_000_000L;
@@ -181,7 +182,7 @@ final class MockPartition {
         }
     }
 
-    /** Serves the journal to publishers at up to 20 entries per millisecond. */
+    /** Serves the journal to publishers at up to {@link #ENTRIES_PER_MS}. */
     final class MockReplica implements Acceptor, ConnectionHandler {
         private final Set<Connection> connections = new LinkedHashSet<>();
         private final Map<Connection, Long> positions = new LinkedHashMap<>();
@@ -243,7 +244,9 @@ final class MockPartition {
 
         private long sendEntries(Connection connection, long startPosition) {
             long position = startPosition;
-            for (int count = 0; count < 20 && position < endPosition && role != ReplicaRole.RECOVERING; count++) {
+            for (int count = 0;
+                    count < ENTRIES_PER_MS && position < endPosition && role != ReplicaRole.RECOVERING;
+                    count++) {
                 UnsafeBuffer entry = entries.get(position);
                 connection
                         .append(new SavedEntriesEncoder(), entry, 0, entry.capacity())

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PublisherNodeTest {
@@ -59,6 +60,19 @@ class PublisherNodeTest {
 
         assertThat(subscriber.staleCount).isPositive().isEqualTo(subscriber.updateCount);
         feed.waitUntil(subscriber::isCurrent);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000,true", "20000,false"})
+    void shouldStayCurrentOnlyWhileASteadyBacklogIsShort(int backlogCount, boolean expectedCurrent) {
+        IntStream.range(0, backlogCount).forEach(index -> feed.partition.appendRandomOrder());
+
+        for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+            IntStream.range(0, MockPartition.ENTRIES_PER_MS).forEach(index -> feed.partition.appendRandomOrder());
+            feed.runFor(1);
+        }
+
+        assertThat(feed.getNode(PUBLISHER).isReady()).isEqualTo(expectedCurrent);
     }
 
     @Test

@@ -92,14 +92,7 @@ final class BookSide {
     }
 
     int forEachLevel(int maxLevelCount, OrderBook.LevelVisitor visitor) {
-        int levelCount = 0;
-        for (int handle = bestLevelHandle;
-                handle != NULL && levelCount < maxLevelCount;
-                handle = findNextLevel(handle)) {
-            long level = levels.getAddress(handle);
-            visitor.onLevel(levelCount++, Level.getPrice(level), Level.getQuantity(level), Level.getOrderCount(level));
-        }
-        return levelCount;
+        return bestLevelHandle == NULL ? 0 : trie.forEachLevel(maxLevelCount, visitor);
     }
 
     /** Passes the address of each order to {@code consumer}, in priority order. */

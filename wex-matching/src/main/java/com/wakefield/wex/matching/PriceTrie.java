@@ -143,6 +143,25 @@ final class PriceTrie {
         return count;
     }
 
+    /** Visits up to {@code maxLevelCount} levels from the best, in one walk of the trie. Returns their number. */
+    int forEachLevel(int maxLevelCount, OrderBook.LevelVisitor visitor) {
+        return root == NULL || maxLevelCount <= 0 ? 0 : visitLevels(root, 0, maxLevelCount, visitor);
+    }
+
+    private int visitLevels(int reference, int startCount, int maxLevelCount, OrderBook.LevelVisitor visitor) {
+        if (getHeight(reference) == 0) {
+            long level = levels.getAddress(getHandle(reference));
+            visitor.onLevel(startCount, Level.getPrice(level), Level.getQuantity(level), Level.getOrderCount(level));
+            return startCount + 1;
+        }
+        long node = getNode(reference);
+        int count = startCount;
+        for (int digits = getDigits(node); digits != 0 && count < maxLevelCount; digits &= digits - 1) {
+            count = visitLevels(getFirstChild(node, digits), count, maxLevelCount, visitor);
+        }
+        return count;
+    }
+
     private int addLevel(long slot, int price) {
         int handle = levels.allocate();
         Level.initialize(levels.getAddress(handle), price);
