@@ -31,10 +31,21 @@ Findings:
    replica asks its peers for a repair until that connection closes.
 2. `StreamOpened` with `nextReportSequence` 0 threw out of the client's event loop. Jazzer found it.
 3. A false alarm: the simulator's `BUSY` invariant assumed positive request IDs.
+4. Another: on SIGTERM, Jazzer closed the target while the fuzzing thread still used it. The two are now synchronized.
 
-After the fixes, `JOBS=3 wex-simulator/fuzz 120` gave:
+After the fixes, `wex-simulator/fuzz` found nothing more:
 
-FUZZRESULTS
+| Target | Executions | Seconds |
+|---|---|---|
+| `order` | 570,997 | 121 |
+| `feed` | 1,112,939 | 91 |
+| `link` | 96,093 | 121 |
+| `replication` | 67,785 | 121 |
+| `itch` | 1,365,435 | 91 |
+| `glimpse` | 1,397,403 | 91 |
+| `websocket` | 344,853 | 121 |
+| `order-client` | 448,920 | 121 |
+| `feed-client` | 618,669 | 121 |
 
 Jazzer 0.30.0's `Unsafe` hook throws a `NullPointerException` in Netty's queues, so hooks apply to our own packages only.
 

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 /** The methods that Jazzer calls by name; see docs/fuzzing.md. */
 public final class JazzerEntryPoint {
     private static FuzzTarget target;
+    private static boolean closed;
 
     private JazzerEntryPoint() {}
 
@@ -27,11 +28,15 @@ public final class JazzerEntryPoint {
         }
     }
 
-    public static void fuzzerTestOneInput(byte[] input) {
-        target.runInput(input);
+    public static synchronized void fuzzerTestOneInput(byte[] input) {
+        if (!closed) {
+            target.runInput(input);
+        }
     }
 
-    public static void fuzzerTearDown() {
+    /** After a signal, this runs in a shutdown hook while the fuzzing thread continues. */
+    public static synchronized void fuzzerTearDown() {
+        closed = true;
         target.close();
     }
 }
