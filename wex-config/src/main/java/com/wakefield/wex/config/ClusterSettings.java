@@ -6,10 +6,12 @@ package com.wakefield.wex.config;
  * @param syncBeforeAck whether a journal counts as a copy only after fdatasync
  * @param snapshotIntervalBytes the journal growth between snapshots
  * @param maxOpenOrdersPerSession the limit in each partition
+ * @param reservedOrders the resting orders for which each matcher allocates memory at start, rather than while trading
+ * @param warmUp whether replicas and gateways compile their code at start, on hosts that have the cores for it
  */
 public record ClusterSettings(
-        boolean syncBeforeAck, ReplyPolicy replyPolicy, long snapshotIntervalBytes, int maxOpenOrdersPerSession) {
-    public static final ClusterSettings DEFAULTS = new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, 4_000_000);
+        boolean syncBeforeAck, ReplyPolicy replyPolicy, long snapshotIntervalBytes, int maxOpenOrdersPerSession, int reservedOrders, boolean warmUp) {
+    public static final ClusterSettings DEFAULTS = new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, 4_000_000, 1_500_000, true);
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);

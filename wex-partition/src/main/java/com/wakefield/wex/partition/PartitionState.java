@@ -36,8 +36,7 @@ final class PartitionState implements StateMachine {
     private final MatchingEngine engine = new MatchingEngine(this::onReport);
     private final Int2ObjectHashMap<SessionReports> reportsBySession = new Int2ObjectHashMap<>();
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
-    private final InputHandler inputHandler = this::onInput;
-    private final Frame inputFrame = new Frame();
+    private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
     private final CRC32C entryCrc = new CRC32C();
@@ -66,7 +65,7 @@ final class PartitionState implements StateMachine {
     public void apply(LogRecord entry, OutputAppender entryOutput) {
         output = entryOutput;
         entryCrc.reset();
-        entry.forEachInput(inputFrame, inputHandler);
+        engine.onEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
     }
 
@@ -110,14 +109,11 @@ final class PartitionState implements StateMachine {
         engine.close();
     }
 
-    private void onInput(long timestampNs, Frame input) {
+    private void onControlInput(long timestampNs, Frame input) {
         if (input.getType() == LinkProgressInputDecoder.TEMPLATE_ID) {
             input.decode(progressDecoder);
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
-            return;
-        }
-        engine.onInput(timestampNs, input);
-        if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
+            } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
             listener.onLogin(input.decode(loginDecoder).session());
         }
     }

@@ -36,7 +36,8 @@ public final class ReplicaNode implements Node {
                 new Replica<>(loop, disk, createOptions(config, node, logSizes), PartitionState::new, new Listener());
         this.sequencer = new Sequencer(replica, config, partition);
         this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
-        loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
+        replica.getStateMachine().getEngine().reserveCapacity(config.settings().reservedOrders());
+loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
         loop.addAgent(this::doWork);
     }
 

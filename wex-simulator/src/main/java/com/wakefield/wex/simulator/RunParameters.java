@@ -29,7 +29,7 @@ record RunParameters(
                         random.nextBoolean(),
                         Choices.pick(random, List.of(ReplyPolicy.values())),
                         Choices.pick(random, List.of(4_000, 16_000, 64_000, 1 << 30)),
-                        Choices.pick(random, List.of(30, 1_000, 1_000))),
+                        Choices.pick(random, List.of(30, 1_000, 1_000)), 0, false),
                 new LogSizes(Choices.pick(random, List.of(4096, 16_384, 65_536)), MIN_CACHE_LENGTH),
                 partitionCount + random.nextInt(4),
                 random.nextInt(2, 5),
