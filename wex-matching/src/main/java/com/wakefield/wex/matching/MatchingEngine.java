@@ -192,6 +192,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         } else if (input.getType() != LinkProgressInputDecoder.TEMPLATE_ID) {
             requests.flush();
             onControlInput(input);
+            reports.flush();
         }
     }
 

@@ -8,30 +8,49 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Encodes reports into one reused frame, numbers them and passes them to the listener.
+ * Numbers and encodes reports, and passes them to the listener in batches.
+ *
+ * <p>A listener that copied a report right after it was encoded would read with wider loads than the stores that wrote
+ * it. The processor cannot forward those, and would wait for every earlier store, cache misses in the books included.
  *
  * <p>Fields are stored directly, at the offsets that SBE generates, because the generated encoder reloads and
- * bounds-checks its buffer for each one. A field that few reports use is cleared after the report that sets it.
+ * bounds-checks its buffer for each one.
  */
 final class ReportWriter {
-    private static final long BLOCK_OFFSET = (long) UnsafeApi.arrayBaseOffset(byte[].class) + Frame.HEADER_LENGTH;
+    private static final int BATCH_CAPACITY = 64;
+    private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH;
+    private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
-    private final byte[] frame = Frame.allocate(new ReportEncoder()).byteArray();
-    private final ReportDecoder decoder =
-            new Frame().wrap(new UnsafeBuffer(frame), 0).decode(new ReportDecoder());
+    /** Each frame ends at the end of its slot, which aligns its block. */
+    private static final int SLOT_LENGTH = BitUtil.align(FRAME_LENGTH, Long.BYTES);
+
+    private final byte[] frames = new byte[BATCH_CAPACITY * SLOT_LENGTH];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(frames);
+    private final int[] sessionIds = new int[BATCH_CAPACITY];
+    private final ReportDecoder[] decoders = new ReportDecoder[BATCH_CAPACITY];
     private final ReportListener listener;
+    private int reportCount;
+    private int partition;
     private long timestampNs;
+    private long requestId;
+    private int queuedUs;
 
     ReportWriter(ReportListener listener) {
         this.listener = listener;
+        for (int index = 0; index < BATCH_CAPACITY; index++) {
+            int frameOffset = getBlockOffset(index) - Frame.HEADER_LENGTH;
+            Frame.encode(new ReportEncoder(), buffer, frameOffset, 0);
+            decoders[index] = new Frame().wrap(buffer, frameOffset).decode(new ReportDecoder());
+        }
     }
 
     void setPartition(int partition) {
-        putShort(ReportEncoder.partitionEncodingOffset(), partition);
+        this.partition = partition;
     }
 
     long getTimestampNs() {
@@ -40,113 +59,131 @@ final class ReportWriter {
 
     void setTimestampNs(long timestampNs) {
         this.timestampNs = timestampNs;
-        putLong(ReportEncoder.timestampNsEncodingOffset(), timestampNs);
     }
 
     /** Makes the next report the answer to a request. */
     void beginAnswer(long requestId, int queuedUs) {
-        putLong(ReportEncoder.requestIdEncodingOffset(), requestId);
-        putShort(ReportEncoder.queuedUsEncodingOffset(), queuedUs);
+        this.requestId = requestId;
+        this.queuedUs = queuedUs;
+    }
+
+    /** Passes the encoded reports to the listener. */
+    void flush() {
+        listener.prefetchSessions(sessionIds, reportCount);
+        for (int index = 0; index < reportCount; index++) {
+            listener.onReport(decoders[index]);
+        }
+        reportCount = 0;
     }
 
     void reportAccepted(Session session, OrderBook book, long order, int price) {
-        encodeEvent(book, order, Order.getOpenQuantity(order), price);
-        send(ReportType.ACCEPTED, session);
+        encodeEvent(startReport(ReportType.ACCEPTED, session), book, order, Order.getOpenQuantity(order), price);
     }
 
     void reportReplaced(Session session, OrderBook book, long order, int quantity, int price, long previousOrderId) {
-        encodeEvent(book, order, quantity, price);
-        putLong(ReportEncoder.previousOrderIdEncodingOffset(), previousOrderId);
-        send(ReportType.REPLACED, session);
-        putLong(ReportEncoder.previousOrderIdEncodingOffset(), 0);
+        long block = startReport(ReportType.REPLACED, session);
+        encodeEvent(block, book, order, quantity, price);
+        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), previousOrderId);
     }
 
     void reportCanceled(Session session, OrderBook book, long order, int quantity, int price, Reason reason) {
-        encodeEvent(book, order, quantity, price);
-        sendWithReason(ReportType.CANCELED, session, reason);
+        long block = startReport(ReportType.CANCELED, session);
+        encodeEvent(block, book, order, quantity, price);
+        putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
     }
 
     void reportFilled(
             Session session, OrderBook book, long order, int quantity, int price, long matchId, Liquidity liquidity) {
-        encodeEvent(book, order, quantity, price);
-        encodeMatch(matchId, liquidity);
-        send(ReportType.FILLED, session);
-        encodeMatch(0, Liquidity.NONE);
+        long block = startReport(ReportType.FILLED, session);
+        encodeEvent(block, book, order, quantity, price);
+        putLong(block + ReportEncoder.matchIdEncodingOffset(), matchId);
+        putByte(block + ReportEncoder.liquidityEncodingOffset(), liquidity.value());
     }
 
     void reportMassCanceled(Session session, MassCancel massCancel) {
         beginAnswer(massCancel.requestId, massCancel.queuedUs);
-        encodeOrder(massCancel.symbol, massCancel.orderId, 0, Side.NONE.value(), massCancel.canceledCount, 0);
-        encodeOutcome(0, 0, 0);
-        send(ReportType.MASS_CANCELED, session);
+        long block = startReport(ReportType.MASS_CANCELED, session);
+        encodeOrder(block, massCancel.symbol, massCancel.orderId, 0, Side.NONE.value(), massCancel.canceledCount, 0);
+        encodeOutcome(block, 0, 0, 0);
     }
 
     /** Reports a request that had no effect on any book. */
     void reportRefused(Session session, Request request, ReportType type, Reason reason) {
         short side = RequestValidator.isValidSide(request.side) ? request.side : Side.NONE.value();
-        encodeOrder(request.symbol, request.orderId, request.firstOrderId, side, request.quantity, request.price);
-        encodeOutcome(0, 0, 0);
-        sendWithReason(type, session, reason);
+        long block = startReport(type, session);
+        encodeOrder(
+                block, request.symbol, request.orderId, request.firstOrderId, side, request.quantity, request.price);
+        encodeOutcome(block, 0, 0, 0);
+        putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
     }
 
-    private void encodeEvent(OrderBook book, long order, int quantity, int price) {
+    /** Encodes the fields of every report, clears those that few use, and returns the block's offset in the array. */
+    private long startReport(ReportType type, Session session) {
+        if (reportCount == BATCH_CAPACITY) {
+            flush();
+        }
+        sessionIds[reportCount] = session.id;
+        long block = ARRAY_OFFSET + getBlockOffset(reportCount++);
+        putByte(block + ReportEncoder.reportTypeEncodingOffset(), type.value());
+        putByte(block + ReportEncoder.reasonEncodingOffset(), 0);
+        putByte(block + ReportEncoder.liquidityEncodingOffset(), 0);
+        putInt(block + ReportEncoder.sessionEncodingOffset(), session.id);
+        putLong(block + ReportEncoder.reportSequenceEncodingOffset(), ++session.lastReportSequence);
+        putLong(block + ReportEncoder.requestIdEncodingOffset(), requestId);
+        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), 0);
+        putLong(block + ReportEncoder.matchIdEncodingOffset(), 0);
+        putLong(block + ReportEncoder.timestampNsEncodingOffset(), timestampNs);
+        putShort(block + ReportEncoder.queuedUsEncodingOffset(), queuedUs);
+        putShort(block + ReportEncoder.partitionEncodingOffset(), partition);
+        beginAnswer(0, 0);
+        return block;
+    }
+
+    private static int getBlockOffset(int reportIndex) {
+        return (reportIndex + 1) * SLOT_LENGTH - ReportEncoder.BLOCK_LENGTH;
+    }
+
+    private void encodeEvent(long block, OrderBook book, long order, int quantity, int price) {
         encodeOrder(
+                block,
                 book.getSymbol(),
                 Order.getOrderId(order),
                 Order.getFirstOrderId(order),
                 Order.getSide(order),
                 quantity,
                 price);
-        encodeOutcome(book.getSymbolSequence(), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
+        encodeOutcome(block, book.getSymbolSequence(), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
     }
 
-    private void encodeOrder(long symbol, long orderId, long firstOrderId, short side, int quantity, int price) {
-        putLong(ReportEncoder.symbolEncodingOffset(), symbol);
-        putLong(ReportEncoder.orderIdEncodingOffset(), orderId);
-        putLong(ReportEncoder.firstOrderIdEncodingOffset(), firstOrderId);
-        putByte(ReportEncoder.sideEncodingOffset(), side);
-        putInt(ReportEncoder.quantityEncodingOffset(), quantity);
-        putInt(ReportEncoder.priceEncodingOffset(), price);
+    private void encodeOrder(
+            long block, long symbol, long orderId, long firstOrderId, short side, int quantity, int price) {
+        putLong(block + ReportEncoder.symbolEncodingOffset(), symbol);
+        putLong(block + ReportEncoder.orderIdEncodingOffset(), orderId);
+        putLong(block + ReportEncoder.firstOrderIdEncodingOffset(), firstOrderId);
+        putByte(block + ReportEncoder.sideEncodingOffset(), side);
+        putInt(block + ReportEncoder.quantityEncodingOffset(), quantity);
+        putInt(block + ReportEncoder.priceEncodingOffset(), price);
     }
 
-    private void encodeOutcome(long symbolSequence, long exchangeOrderId, int leavesQuantity) {
-        putLong(ReportEncoder.symbolSequenceEncodingOffset(), symbolSequence);
-        putLong(ReportEncoder.exchangeOrderIdEncodingOffset(), exchangeOrderId);
-        putInt(ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
+    private void encodeOutcome(long block, long symbolSequence, long exchangeOrderId, int leavesQuantity) {
+        putLong(block + ReportEncoder.symbolSequenceEncodingOffset(), symbolSequence);
+        putLong(block + ReportEncoder.exchangeOrderIdEncodingOffset(), exchangeOrderId);
+        putInt(block + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
     }
 
-    private void encodeMatch(long matchId, Liquidity liquidity) {
-        putLong(ReportEncoder.matchIdEncodingOffset(), matchId);
-        putByte(ReportEncoder.liquidityEncodingOffset(), liquidity.value());
+    private void putByte(long offset, int value) {
+        UnsafeApi.putByte(frames, offset, (byte) value);
     }
 
-    private void sendWithReason(ReportType type, Session session, Reason reason) {
-        putByte(ReportEncoder.reasonEncodingOffset(), reason.value());
-        send(type, session);
-        putByte(ReportEncoder.reasonEncodingOffset(), Reason.NONE.value());
+    private void putShort(long offset, int value) {
+        UnsafeApi.putShort(frames, offset, (short) value);
     }
 
-    private void send(ReportType type, Session session) {
-        putByte(ReportEncoder.reportTypeEncodingOffset(), type.value());
-        putInt(ReportEncoder.sessionEncodingOffset(), session.id);
-        putLong(ReportEncoder.reportSequenceEncodingOffset(), ++session.lastReportSequence);
-        listener.onReport(decoder);
-        beginAnswer(0, 0);
+    private void putInt(long offset, int value) {
+        UnsafeApi.putInt(frames, offset, value);
     }
 
-    private void putByte(int offset, int value) {
-        UnsafeApi.putByte(frame, BLOCK_OFFSET + offset, (byte) value);
-    }
-
-    private void putShort(int offset, int value) {
-        UnsafeApi.putShort(frame, BLOCK_OFFSET + offset, (short) value);
-    }
-
-    private void putInt(int offset, int value) {
-        UnsafeApi.putInt(frame, BLOCK_OFFSET + offset, value);
-    }
-
-    private void putLong(int offset, long value) {
-        UnsafeApi.putLong(frame, BLOCK_OFFSET + offset, value);
+    private void putLong(long offset, long value) {
+        UnsafeApi.putLong(frames, offset, value);
     }
 }

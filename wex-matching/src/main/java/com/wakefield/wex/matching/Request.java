@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@code OrderInput} decoded into fields, which are cheaper than the flyweight to read repeatedly. The enumerations
@@ -40,6 +41,10 @@ final class Request {
     short side;
     short orderType;
     short timeInForce;
+
+    /** The book of {@link #symbol}, which the queue looks up. */
+    @Nullable
+    OrderBook book;
 
     /** Reads at the offsets that SBE generates, with one bounds check for the block instead of one for each field. */
     void decode(OrderInputDecoder input) {

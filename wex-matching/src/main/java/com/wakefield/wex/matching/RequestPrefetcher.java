@@ -39,6 +39,9 @@ final class RequestPrefetcher {
     private final int[] searchReferences = new int[searchKeys.length];
     private int searchCount;
 
+    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+    private long loadedSum;
+
     RequestPrefetcher(MarketState state) {
         this.state = state;
         orders = state.orders;
@@ -50,6 +53,7 @@ final class RequestPrefetcher {
         if (requestCount < MIN_REQUEST_COUNT || state.orderIndex.getOrderCount() < MIN_RESTING_ORDER_COUNT) {
             return;
         }
+        loadBookObjects(requests, requestCount);
         sessionListCount = 0;
         targetCount = 0;
         for (int index = 0; index < requestCount; index++) {
@@ -71,9 +75,24 @@ final class RequestPrefetcher {
         loads.flush();
     }
 
+    private void loadBookObjects(Request[] requests, int requestCount) {
+        long sum = 0;
+        for (int index = 0; index < requestCount; index++) {
+            OrderBook book = requests[index].book;
+            Session session = state.findSession(requests[index].session);
+            if (book != null && session != null) {
+                sum += session.lastReportSequence
+                        + book.getSymbolSequence()
+                        + book.getSide(Request.BUY).getTrie().getRoot()
+                        + book.getSide(Request.SELL).getTrie().getRoot();
+            }
+        }
+        loadedSum += sum;
+    }
+
     private void queueBucketAndSessionList(Request request, int requestIndex) {
         Session session = state.findSession(request.session);
-        OrderBook book = state.findBook(request.symbol);
+        OrderBook book = request.book;
         if (session == null || book == null || !session.hasOrderList(book.getListingIndex())) {
             return;
         }

@@ -10,7 +10,7 @@ import java.util.Arrays;
 /** Collects consecutive requests, so that their memory is prefetched together, and then applies them in order. */
 final class RequestQueue {
     /** Enough to overlap cache misses, and few enough for the prefetched lines to stay in the first-level cache. */
-    static final int CAPACITY = 32;
+    static final int CAPACITY = 64;
 
     private final Request[] requests = new Request[CAPACITY];
     private final MarketState state;
@@ -37,11 +37,16 @@ final class RequestQueue {
     }
 
     void flush() {
+        // A loop of its own lets the cache misses of these lookups overlap.
+        for (int index = 0; index < requestCount; index++) {
+            requests[index].book = state.findBook(requests[index].symbol);
+        }
         prefetcher.prefetchRequests(requests, requestCount);
         for (int index = 0; index < requestCount; index++) {
             applyRequest(requests[index]);
         }
         requestCount = 0;
+        reports.flush();
     }
 
     private void applyRequest(Request request) {
@@ -54,7 +59,7 @@ final class RequestQueue {
             reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
             return;
         }
-        OrderBook book = state.findBook(request.symbol);
+        OrderBook book = request.book;
         if (request.action == Request.MASS_CANCEL && (book != null || request.symbol == Symbols.ALL)) {
             massCanceler.startMassCancel(session, book, request);
         } else if (book == null) {

@@ -2,9 +2,11 @@ package com.wakefield.wex.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 
 /**
  * Compresses a sequence of similar fixed-size messages, without branches or allocation.
@@ -18,6 +20,12 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class DeltaCodec {
     private static final int MAX_WORD_COUNT = 16;
+
+    static {
+        if (!ByteOrder.nativeOrder().equals(LITTLE_ENDIAN)) {
+            throw new UnsupportedOperationException("DeltaCodec requires a little-endian processor");
+        }
+    }
 
     private final long[] previousWords;
     private final int prefixLength;
@@ -35,6 +43,11 @@ public final class DeltaCodec {
         return prefixLength + previousWords.length * Long.BYTES;
     }
 
+    /** Reads this codec's state into the processor's cache, and returns a meaningless value. */
+    public long loadCacheLines() {
+        return previousWords[0] + previousWords[previousWords.length / 2] + previousWords[previousWords.length - 1];
+    }
+
     /** Starts a new sequence. */
     public void reset() {
         Arrays.fill(previousWords, 0);
@@ -42,22 +55,30 @@ public final class DeltaCodec {
 
     /** Encodes the message at {@code messageOffset} and returns its encoded length. */
     public int encode(DirectBuffer message, int messageOffset, MutableDirectBuffer encoded, int encodedOffset) {
+        // One bounds check per message instead of two per word.
+        long[] words = previousWords;
+        message.boundsCheck(messageOffset, words.length * Long.BYTES);
+        encoded.boundsCheck(encodedOffset, getMaxEncodedLength());
+        byte[] messageArray = message.byteArray();
+        byte[] encodedArray = encoded.byteArray();
+        long messageAddress = message.addressOffset() + messageOffset;
+        long prefixAddress = encoded.addressOffset() + encodedOffset;
+        long address = prefixAddress + prefixLength;
         long prefix = 0;
-        int offset = encodedOffset + prefixLength;
-        for (int index = 0; index < previousWords.length; index++) {
-            long word = message.getLong(messageOffset + index * Long.BYTES, LITTLE_ENDIAN);
-            long difference = word - previousWords[index];
+        for (int index = 0; index < words.length; index++) {
+            long word = UnsafeApi.getLong(messageArray, messageAddress + (long) index * Long.BYTES);
+            long difference = word - words[index];
             long zigzag = (difference << 1) ^ (difference >> 63);
-            int byteCount = (Long.SIZE + 7 - Long.numberOfLeadingZeros(zigzag)) >>> 3;
-            previousWords[index] = word;
-            encoded.putLong(offset, zigzag, LITTLE_ENDIAN);
-            offset += byteCount;
-            prefix |= (long) byteCount << (index * 4);
+            long byteCount = (Long.SIZE + 7L - Long.numberOfLeadingZeros(zigzag)) >>> 3;
+            words[index] = word;
+            UnsafeApi.putLong(encodedArray, address, zigzag);
+            address += byteCount;
+            prefix |= byteCount << (index * 4);
         }
         for (int index = 0; index < prefixLength; index++) {
-            encoded.putByte(encodedOffset + index, (byte) (prefix >>> (index * Byte.SIZE)));
+            UnsafeApi.putByte(encodedArray, prefixAddress + index, (byte) (prefix >>> (index * Byte.SIZE)));
         }
-        return offset - encodedOffset;
+        return (int) (address - prefixAddress);
     }
 
     /** Decodes the message at {@code encodedOffset} and returns its encoded length. */
