@@ -10,8 +10,14 @@ package com.wakefield.wex.config;
  * @param warmUp whether replicas and gateways compile their code at start, on hosts that have the cores for it
  */
 public record ClusterSettings(
-        boolean syncBeforeAck, ReplyPolicy replyPolicy, long snapshotIntervalBytes, int maxOpenOrdersPerSession, int reservedOrders, boolean warmUp) {
-    public static final ClusterSettings DEFAULTS = new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, 4_000_000, 1_500_000, true);
+        boolean syncBeforeAck,
+        ReplyPolicy replyPolicy,
+        long snapshotIntervalBytes,
+        int maxOpenOrdersPerSession,
+        int reservedOrders,
+        boolean warmUp) {
+    public static final ClusterSettings DEFAULTS =
+            new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, 4_000_000, 1_500_000, true);
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);

@@ -65,14 +65,16 @@ final class HeldInputs {
         }
     }
 
-    /** Forwards the oldest input, with the time that it has waited. */
-    void forwardOldest(PartitionClient partition, long nowNs) {
+    /** Forwards the oldest input with the time that it has waited, and returns that time. */
+    long forwardOldest(PartitionClient partition, long nowNs) {
         SlotQueue queue = overdueCancels.isEmpty() ? recentInputs : overdueCancels;
         int offset = queue.getHeadOffset();
-        long queuedUs = NANOSECONDS.toMicros(nowNs - queue.getBuffer().getLong(offset + ARRIVAL_OFFSET));
+        long queuedNs = nowNs - queue.getBuffer().getLong(offset + ARRIVAL_OFFSET);
+        long queuedUs = NANOSECONDS.toMicros(queuedNs);
         encoder.wrap(queue.getBuffer(), offset + Frame.HEADER_LENGTH)
                 .queuedUs((int) Math.min(queuedUs, OrderInputEncoder.queuedUsMaxValue()));
         partition.forward(queue.getBuffer(), offset, INPUT_LENGTH);
         queue.removeSlots(1);
+        return queuedNs;
     }
 }

@@ -8,6 +8,8 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.SlotQueue;
+import com.wakefield.wex.transport.StageLatencies;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 
@@ -28,12 +30,17 @@ final class InputWindow {
 
     private final SlotQueue inputs = new SlotQueue(BitUtil.align(MAX_INPUT_LENGTH, Long.BYTES), MIN_WINDOW_SIZE, 1);
     private final Frame frame = new Frame();
+    private final StageLatencies latencies;
     private int windowSize = MIN_WINDOW_SIZE;
     private long timedSequence;
     private long timedSendNs;
     private long minLatencyNs;
     private long previousMinLatencyNs;
     private long periodEndNs;
+
+    InputWindow(StageLatencies latencies) {
+        this.latencies = latencies;
+    }
 
     /** Returns the sequence number of the oldest unacknowledged input. */
     long getFirstSequence() {
@@ -79,6 +86,7 @@ final class InputWindow {
     }
 
     private void recordLatency(long latencyNs, long nowNs) {
+        latencies.record(Stage.PARTITION, latencyNs);
         if (nowNs >= periodEndNs) {
             periodEndNs = nowNs + LATENCY_PERIOD_NS;
             previousMinLatencyNs = minLatencyNs == 0 ? latencyNs : minLatencyNs;

@@ -33,7 +33,7 @@ final class PartitionClient {
     private final EventLoop loop;
     private final int index;
     private final long linkId;
-    private final InputWindow window = new InputWindow();
+    private final InputWindow window;
     private final ReportRouter reportRouter = new ReportRouter();
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
     private final Timer expiryTimer;
@@ -47,6 +47,7 @@ final class PartitionClient {
     PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index) {
         this.loop = loop;
         this.index = index;
+        this.window = new InputWindow(loop.getStageLatencies());
         this.linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.expiryTimer = loop.createTimer(this::expireHeldOrders);
         Credentials credentials = config.getNodeCredentials(gateway);

@@ -73,6 +73,7 @@ final class ReplicaLink implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         connected = true;
+        connection.prioritize();
         partition.sendOpenLink(connection, 0);
     }
 

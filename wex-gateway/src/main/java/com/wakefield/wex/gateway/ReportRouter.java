@@ -6,7 +6,6 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
-import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -41,13 +40,15 @@ final class ReportRouter {
         }
         List<ReplicaLink> removedSources =
                 sources.stream().filter(source -> !newSources.contains(source)).toList();
+        List<ReplicaLink> addedSources =
+                newSources.stream().filter(source -> !sources.contains(source)).toList();
         sources = newSources;
         for (Subscription subscription : subscriptionsBySession.values()) {
             removedSources.forEach(source -> unsubscribe(source, subscription));
-            Arrays.fill(subscription.pendingReplayCounts, 0);
             for (ReportStream stream : subscription.streams) {
-                sources.forEach(source -> subscribe(source, subscription, stream));
+                addedSources.forEach(source -> subscribe(source, subscription, stream));
             }
+            sources.forEach(source -> requestReplays(source, subscription));
         }
     }
 
@@ -124,6 +125,7 @@ final class ReportRouter {
     }
 
     private void unsubscribe(ReplicaLink source, Subscription subscription) {
+        subscription.pendingReplayCounts[source.getIndex()] = 0;
         if (source.getConnection().isOpen()) {
             source.getConnection().append(unsubscribeEncoder).session(subscription.session);
         }

@@ -6,17 +6,28 @@ import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** Chooses the replicas that send one partition's reports to this gateway, and leaves a backup that falls behind. */
+/**
+ * Chooses the replicas that send one partition's reports to this gateway. When a single backup is the source and falls
+ * behind, the selector <i>hedges</i>: it adds a second source for a while, and then keeps the one that is further
+ * ahead. Adding rather than switching keeps the live reports flowing, so that overload cannot turn into a storm of
+ * replays.
+ */
 final class ReportSourceSelector {
-    /** How long a single source may lag an acknowledgement of the primary before another replica replaces it. */
+    /** How long the source may lag an acknowledgement of the primary. */
     private static final long MAX_LAG_NS = MILLISECONDS.toNanos(2);
+
+    private static final long HEDGE_DURATION_NS = MILLISECONDS.toNanos(100);
 
     private final ReplyPolicy policy;
     private final List<ReplicaLink> replicas;
     private final ReportRouter router;
     private final Timer lagTimer;
+    private final Timer hedgeTimer;
     private int backupPreference;
     private long epoch;
     private long expectedSequence;
@@ -28,46 +39,57 @@ final class ReportSourceSelector {
         this.backupPreference = gatewayIndex;
         this.replicas = replicas;
         this.router = router;
-        this.lagTimer = loop.createTimer(this::checkLag);
+        this.lagTimer = loop.createTimer(this::startHedgeIfBehind);
+        this.hedgeTimer = loop.createTimer(this::endHedge);
     }
 
     /** Chooses among the serving replicas of {@code currentEpoch}. */
     void select(long currentEpoch) {
         epoch = currentEpoch;
-        List<ReplicaLink> primaries = findReplicas(ReplicaRole.PRIMARY);
-        List<ReplicaLink> backups = findReplicas(ReplicaRole.BACKUP);
-        if (backups.isEmpty() || (policy == ReplyPolicy.PRIMARY && !primaries.isEmpty())) {
-            router.setSources(primaries);
-        } else if (policy == ReplyPolicy.BOTH_BACKUPS) {
-            router.setSources(backups);
-        } else {
-            router.setSources(List.of(backups.get(Math.floorMod(backupPreference, backups.size()))));
-        }
+        List<ReplicaLink> candidates = findReplicas(ReplicaRole.BACKUP);
+        Collections.rotate(candidates, backupPreference);
+        candidates.addAll(policy == ReplyPolicy.PRIMARY ? 0 : candidates.size(), findReplicas(ReplicaRole.PRIMARY));
+        int sourceCount = policy == ReplyPolicy.BOTH_BACKUPS || hedgeTimer.isScheduled() ? 2 : 1;
+        router.setSources(candidates.stream().limit(sourceCount).toList());
     }
 
     /** Some replica has acknowledged the inputs up to {@code linkSequence}. */
     void onAck(long linkSequence) {
-        if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isSourceBehind(linkSequence)) {
+        if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isOnlySourceBehind(linkSequence)) {
             expectedSequence = linkSequence;
             lagTimer.schedule(MAX_LAG_NS);
         }
     }
 
-    private void checkLag() {
-        if (isSourceBehind(expectedSequence)) {
-            backupPreference++;
+    private void startHedgeIfBehind() {
+        if (isOnlySourceBehind(expectedSequence)) {
+            hedgeTimer.schedule(HEDGE_DURATION_NS);
             select(epoch);
+        } else {
+            for (int index = 0; index < replicas.size(); index++) {
+                onAck(replicas.get(index).getAcknowledgedSequence());
+            }
         }
     }
 
-    private boolean isSourceBehind(long linkSequence) {
+    private void endHedge() {
         List<ReplicaLink> sources = router.getSources();
-        return !sources.isEmpty() && sources.get(0).getAcknowledgedSequence() < linkSequence;
+        if (sources.size() == 2
+                && sources.get(1).getAcknowledgedSequence() > sources.get(0).getAcknowledgedSequence()) {
+            backupPreference++;
+        }
+        select(epoch);
+        replicas.forEach(replica -> onAck(replica.getAcknowledgedSequence()));
+    }
+
+    private boolean isOnlySourceBehind(long linkSequence) {
+        List<ReplicaLink> sources = router.getSources();
+        return sources.size() == 1 && sources.get(0).getAcknowledgedSequence() < linkSequence;
     }
 
     private List<ReplicaLink> findReplicas(ReplicaRole role) {
         return replicas.stream()
                 .filter(replica -> replica.getRole() == role && replica.getEpoch() == epoch)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 }

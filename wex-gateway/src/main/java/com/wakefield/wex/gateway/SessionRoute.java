@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +80,7 @@ final class SessionRoute {
         expireHeldOrders();
         int count = 0;
         while (confirmed && count < maxCount && heldInputs.size() > 0 && partition.hasCredit()) {
-            heldInputs.forwardOldest(partition, loop.getNowNs());
+            loop.getStageLatencies().record(Stage.QUEUE, heldInputs.forwardOldest(partition, loop.getNowNs()));
             count++;
         }
         return count;

@@ -29,7 +29,9 @@ class MemberLimitsTest {
 
     @AutoClose
     private final TestExchange exchange = new TestExchange(
-            2, new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, MAX_OPEN_ORDERS, 0, false), MAX_BUFFERED_BYTES);
+            2,
+            new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, MAX_OPEN_ORDERS, 0, false),
+            MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);
 

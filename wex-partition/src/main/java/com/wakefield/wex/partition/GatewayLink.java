@@ -1,6 +1,5 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
@@ -22,7 +21,7 @@ import org.agrona.collections.IntHashSet;
 /** A replica's end of one gateway's connection: inputs in; reports, acknowledgements and credit out. */
 final class GatewayLink {
     /** An acknowledgement joins any other output for free. Alone, it costs a system call and is sent this often. */
-    private static final long ACK_INTERVAL_NS = MICROSECONDS.toNanos(500);
+    private static final long ACK_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
     private static final long ACTIVITY_TIMEOUT_NS = MILLISECONDS.toNanos(20);
 
@@ -118,6 +117,7 @@ final class GatewayLink {
 
     private void unsubscribe(int session) {
         if (subscribedSessions.remove(session)) {
+            reportSender.cancelReplays(session);
             subscriptions.remove(session, reportSender);
         }
     }

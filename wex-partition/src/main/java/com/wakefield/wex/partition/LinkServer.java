@@ -26,7 +26,7 @@ final class LinkServer implements Acceptor {
     private final int partition;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
-    private final ReportSubscriptions subscriptions = new ReportSubscriptions();
+    private final ReportSubscriptions subscriptions;
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
     private final List<JournalStream> journalStreams = new ArrayList<>();
@@ -40,6 +40,7 @@ final class LinkServer implements Acceptor {
         this.partition = partition;
         this.replica = replica;
         this.sequencer = sequencer;
+        this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
     }
 
     /** Returns the journal position up to which reports may have been sent. */

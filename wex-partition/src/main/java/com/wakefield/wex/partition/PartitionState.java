@@ -18,7 +18,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
 import java.util.zip.CRC32C;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +30,14 @@ final class PartitionState implements StateMachine {
     interface Listener extends ReportListener {
         /** A login of {@code session} has been accepted or refused. */
         void onLogin(int session);
+
+        void onEntryStart();
+
+        void onEntryEnd();
     }
 
-    private final MatchingEngine engine = new MatchingEngine(this::onReport);
-    private final Int2ObjectHashMap<SessionReports> reportsBySession = new Int2ObjectHashMap<>();
+    private final MatchingEngine engine = new MatchingEngine(new ReportRecorder());
+    private final SessionTable<SessionReports> reportsBySession = new SessionTable<>(SessionReports::new);
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
     private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
@@ -53,7 +56,7 @@ final class PartitionState implements StateMachine {
     }
 
     SessionReports getReports(int session) {
-        return reportsBySession.computeIfAbsent(session, key -> new SessionReports());
+        return reportsBySession.get(session);
     }
 
     /** Returns the sequence number of the last applied input of a gateway link, or 0. */
@@ -63,10 +66,16 @@ final class PartitionState implements StateMachine {
 
     @Override
     public void apply(LogRecord entry, OutputAppender entryOutput) {
+        if (listener != null) {
+            listener.onEntryStart();
+        }
         output = entryOutput;
         entryCrc.reset();
         engine.onEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
+        if (listener != null) {
+            listener.onEntryEnd();
+        }
     }
 
     @Override
@@ -83,10 +92,11 @@ final class PartitionState implements StateMachine {
             snapshot.writeLong(link.getKey());
             snapshot.writeLong(link.getValue());
         }
-        snapshot.writeInt(reportsBySession.size());
-        for (Map.Entry<Integer, SessionReports> session : reportsBySession.entrySet()) {
-            snapshot.writeInt(session.getKey());
-            session.getValue().writeTo(snapshot);
+        int[] sessions = reportsBySession.getSessions();
+        snapshot.writeInt(sessions.length);
+        for (int session : sessions) {
+            snapshot.writeInt(session);
+            getReports(session).writeTo(snapshot);
         }
         engine.writeSnapshot(snapshot);
     }
@@ -113,15 +123,31 @@ final class PartitionState implements StateMachine {
         if (input.getType() == LinkProgressInputDecoder.TEMPLATE_ID) {
             input.decode(progressDecoder);
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
-            } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
+        } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
             listener.onLogin(input.decode(loginDecoder).session());
         }
     }
 
-    private void onReport(ReportDecoder report) {
-        getReports(report.session()).add(report, requireNonNull(output), entryCrc);
-        if (listener != null) {
-            listener.onReport(report);
+    private final class ReportRecorder implements ReportListener {
+        @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+        private long loadedSum;
+
+        @Override
+        public void prefetchSessions(int[] sessions, int count) {
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                sum += getReports(sessions[index]).loadCacheLines();
+            }
+            loadedSum += sum;
+        }
+
+        @Override
+        public void onReport(ReportDecoder report) {
+            getReports(report.session()).add(report, requireNonNull(output));
+            entryCrc.update(report.buffer().byteArray(), report.offset(), ReportDecoder.BLOCK_LENGTH);
+            if (listener != null) {
+                listener.onReport(report);
+            }
         }
     }
 }

@@ -37,7 +37,7 @@ public final class ReplicaNode implements Node {
         this.sequencer = new Sequencer(replica, config, partition);
         this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
         replica.getStateMachine().getEngine().reserveCapacity(config.settings().reservedOrders());
-loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
+        loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
         loop.addAgent(this::doWork);
     }
 

@@ -13,7 +13,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -50,12 +49,14 @@ final class ReportBlock {
         return buffer.getLong(0, LITTLE_ENDIAN);
     }
 
-    /** Adds {@code report} and updates {@code crc} with its compressed bytes. */
-    void add(ReportDecoder report, DeltaCodec codec, CRC32C crc) {
+    int loadCacheLines() {
         byte[] bytes = resize(length);
-        int reportLength = codec.encode(report.buffer(), report.offset(), buffer, length);
-        crc.update(bytes, length, reportLength);
-        length += reportLength;
+        return bytes[length] + bytes[length + MAX_REPORT_LENGTH / 2];
+    }
+
+    void add(ReportDecoder report, DeltaCodec codec) {
+        resize(length);
+        length += codec.encode(report.buffer(), report.offset(), buffer, length);
     }
 
     /** Appends this block to {@code output}, turns it into its empty successor, and returns its position. */

@@ -79,6 +79,10 @@ final class ReportSender {
         }
     }
 
+    void cancelReplays(int session) {
+        replayRequests.removeIf(request -> request.session() == session);
+    }
+
     int doWork() {
         int workCount = 0;
         while (!loading && !replayRequests.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_REPLAY) {

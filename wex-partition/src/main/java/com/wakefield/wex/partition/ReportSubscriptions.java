@@ -2,37 +2,47 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import org.agrona.collections.ArrayUtil;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** Passes each live result to the gateway connections that subscribe to its session. */
 final class ReportSubscriptions implements PartitionState.Listener {
-    private static final ReportSender[] NO_SENDERS = {};
 
-    private final Int2ObjectHashMap<ReportSender[]> sendersBySession = new Int2ObjectHashMap<>();
+    private final SessionTable<ReportSender[]> sendersBySession = new SessionTable<>(() -> new ReportSender[0]);
+    private final MatchTimer matchTimer;
+
+    ReportSubscriptions(MatchTimer matchTimer) {
+        this.matchTimer = matchTimer;
+    }
 
     void add(int session, ReportSender sender) {
-        sendersBySession.put(session, ArrayUtil.add(getSenders(session), sender));
+        sendersBySession.set(session, ArrayUtil.add(sendersBySession.get(session), sender));
     }
 
     void remove(int session, ReportSender sender) {
-        sendersBySession.put(session, ArrayUtil.remove(getSenders(session), sender));
+        sendersBySession.set(session, ArrayUtil.remove(sendersBySession.get(session), sender));
+    }
+
+    @Override
+    public void onEntryStart() {
+        matchTimer.onEntryStart();
+    }
+
+    @Override
+    public void onEntryEnd() {
+        matchTimer.onEntryEnd();
     }
 
     @Override
     public void onReport(ReportDecoder report) {
-        for (ReportSender sender : getSenders(report.session())) {
+        matchTimer.onReport(report);
+        for (ReportSender sender : sendersBySession.get(report.session())) {
             sender.sendLiveReport(report);
         }
     }
 
     @Override
     public void onLogin(int session) {
-        for (ReportSender sender : getSenders(session)) {
+        for (ReportSender sender : sendersBySession.get(session)) {
             sender.sendStatus(session, false);
         }
-    }
-
-    private ReportSender[] getSenders(int session) {
-        return sendersBySession.getOrDefault(session, NO_SENDERS);
     }
 }

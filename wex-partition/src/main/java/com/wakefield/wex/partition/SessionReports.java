@@ -6,7 +6,6 @@ import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.zip.CRC32C;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -30,8 +29,13 @@ final class SessionReports {
         return openBlock;
     }
 
-    void add(ReportDecoder report, OutputAppender output, CRC32C crc) {
-        openBlock.add(report, codec, crc);
+    /** Reads the memory that the next {@link #add} needs, and returns a meaningless value. */
+    long loadCacheLines() {
+        return codec.loadCacheLines() + openBlock.loadCacheLines();
+    }
+
+    void add(ReportDecoder report, OutputAppender output) {
+        openBlock.add(report, codec);
         if (++reportCount % ReportBlock.CAPACITY == 0) {
             long position = openBlock.seal(output);
             codec.reset();

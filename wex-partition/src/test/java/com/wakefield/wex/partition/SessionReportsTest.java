@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +33,7 @@ class SessionReportsTest {
         for (int sequence = 1; sequence <= REPORT_COUNT; sequence++) {
             for (int index = 0; index < sessions.size(); index++) {
                 encoder.session(index + 1).reportSequence(sequence);
-                sessions.get(index).add(report, this::appendRecord, new CRC32C());
+                sessions.get(index).add(report, this::appendRecord);
             }
         }
 

@@ -15,6 +15,7 @@ import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -38,6 +39,8 @@ final class PrimaryRole {
     private final List<BackupStream> streams = new ArrayList<>();
     private final AppendEncoder appendEncoder = new AppendEncoder();
     private long acknowledgedPosition;
+    private long timedPosition;
+    private long timedStartNs;
 
     PrimaryRole(EventLoop loop, ReplicaState state, PeerSet peerSet, Storage<?> storage) {
         this.loop = loop;
@@ -51,6 +54,7 @@ final class PrimaryRole {
     void start() {
         state.setRole(ReplicaRole.PRIMARY);
         acknowledgedPosition = 0;
+        timedPosition = 0;
         sealEntry();
     }
 
@@ -65,6 +69,10 @@ final class PrimaryRole {
 
     void sealEntry() {
         journal.sealEntry(state.getEpoch(), loop.getClock().getWallClockNs());
+        if (timedPosition == 0) {
+            timedPosition = journal.getEndPosition();
+            timedStartNs = loop.getNowNs();
+        }
     }
 
     int doWork() {
@@ -74,6 +82,10 @@ final class PrimaryRole {
         long savedPosition = Math.min(acknowledgedPosition, storage.getSyncer().getStoredPosition());
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), savedPosition)) {
             state.advanceSavedPosition(savedPosition);
+        }
+        if (timedPosition != 0 && timedPosition <= savedPosition) {
+            timedPosition = 0;
+            loop.getStageLatencies().record(Stage.REPLICATION, loop.getNowNs() - timedStartNs);
         }
         int sentLength = 0;
         for (int index = 0; index < streams.size(); index++) {

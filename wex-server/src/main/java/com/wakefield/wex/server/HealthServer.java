@@ -14,7 +14,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** Serves {@link Health} over HTTP on its own threads: with status 200 if the node is ready, otherwise 503. */
+/**
+ * Serves {@link Health} (status 200 if the node is ready, otherwise 503) and the {@link LatencyReport} over HTTP, on
+ * its own threads.
+ */
 final class HealthServer implements AutoCloseable {
     static {
         // An unfinished request occupies a thread. The JDK's server takes its limits only as system properties.
@@ -25,14 +28,28 @@ final class HealthServer implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool(task -> new Thread(task, "http"));
     private final HttpServer server;
 
-    HealthServer(Endpoint endpoint, Supplier<Health> healthSupplier) throws IOException {
+    private interface Page {
+        String createText() throws IOException;
+    }
+
+    HealthServer(Endpoint endpoint, Supplier<Health> healthSupplier, Supplier<String> latencyReportSupplier)
+            throws IOException {
         try {
             server = HttpServer.create(new InetSocketAddress(endpoint.host(), endpoint.port()), 0);
         } catch (IOException e) {
             throw new IOException("cannot listen on " + endpoint + ": " + e.getMessage(), e);
         }
         server.setExecutor(executor);
-        server.createContext(Health.PATH, exchange -> sendHealth(exchange, healthSupplier.get()));
+        server.createContext(Health.PATH, exchange -> {
+            Health health = healthSupplier.get();
+            respond(
+                    exchange,
+                    health.ready() ? HTTP_OK : HTTP_UNAVAILABLE,
+                    "application/json",
+                    () -> health.formatJson() + "\n");
+        });
+        server.createContext(
+                LatencyReport.PATH, exchange -> respond(exchange, HTTP_OK, "text/plain", latencyReportSupplier::get));
         server.start();
     }
 
@@ -42,16 +59,16 @@ final class HealthServer implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private static void sendHealth(HttpExchange exchange, Health health) throws IOException {
+    private static void respond(HttpExchange exchange, int status, String contentType, Page page) throws IOException {
         try (exchange) {
             if (!exchange.getRequestMethod().equals("GET")) {
                 exchange.getResponseHeaders().set("Allow", "GET");
                 exchange.sendResponseHeaders(HTTP_BAD_METHOD, -1);
                 return;
             }
-            byte[] body = (health.formatJson() + "\n").getBytes(UTF_8);
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(health.ready() ? HTTP_OK : HTTP_UNAVAILABLE, body.length);
+            byte[] body = page.createText().getBytes(UTF_8);
+            exchange.getResponseHeaders().set("Content-Type", contentType);
+            exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
         }
     }

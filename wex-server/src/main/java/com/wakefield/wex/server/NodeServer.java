@@ -9,6 +9,7 @@ import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.server.warmup.WarmUp;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -76,7 +77,12 @@ public final class NodeServer {
 
         EventLoop loop = new EventLoop(new SystemPlatform());
         HealthMonitor monitor = new HealthMonitor(loop, name, dataDirectory);
-        HealthServer healthServer = new HealthServer(nodeConfig.getEndpoint(Service.HTTP), monitor::getHealth);
+        HealthServer healthServer = new HealthServer(
+                nodeConfig.getEndpoint(Service.HTTP), monitor::getHealth, () -> LatencyReport.create(loop));
+        // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
+        if (config.settings().warmUp() && spinNs > 0 && nodeConfig.kind().isOnOrderPath()) {
+            WarmUp.run(dataDirectory.resolve("warm-up"), config);
+        }
         Node node = createNode(loop, new FileSystemDisk(dataDirectory), config);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.

@@ -30,7 +30,7 @@ class HealthServerTest {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             endpoint = new Endpoint(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
         }
-        server = new HealthServer(endpoint, () -> new Health("gateway-1", 1, "data", Node.Role.UP, true));
+        server = new HealthServer(endpoint, () -> new Health("gateway-1", 1, "data", Node.Role.UP, true), () -> "");
     }
 
     @ParameterizedTest

@@ -41,6 +41,7 @@ public final class Connection {
     private ConnectionHandler handler;
     private State state = State.AUTHENTICATING;
     private boolean flushScheduled;
+    private boolean prioritized;
     private boolean readEnabled = true;
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
@@ -96,6 +97,11 @@ public final class Connection {
     /** Returns whether the socket's send buffer was full at the last write. */
     public boolean isWriteBlocked() {
         return writeBlocked;
+    }
+
+    /** Makes the event loop write this connection before the others, because it carries the traffic of many. */
+    public void prioritize() {
+        prioritized = true;
     }
 
     /** Writes pending output now instead of at the end of the iteration. */
@@ -180,7 +186,7 @@ public final class Connection {
             output.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            loop.scheduleFlush(this);
+            loop.scheduleFlush(this, prioritized);
         }
         return output.claim(length);
     }

@@ -3,6 +3,7 @@ package com.wakefield.wex.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,12 @@ import java.util.random.RandomGenerator;
 public final class EventLoop implements AutoCloseable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
 
+    /**
+     * Writing to every socket that has output can take a millisecond, during which nothing would be read. The remaining
+     * sockets keep their turn, and collect more output meanwhile. See journal/order-path-latency.md.
+     */
+    private static final int MAX_WRITES_PER_ITERATION = 10;
+
     private final Platform platform;
     private final Clock clock;
     private final Network network;
@@ -31,8 +38,10 @@ public final class EventLoop implements AutoCloseable {
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final StageLatencies stageLatencies = new StageLatencies();
     private volatile boolean waiting;
     private long nowNs;
+    private long workStartNs;
 
     public EventLoop(Platform platform) {
         this.platform = platform;
@@ -41,7 +50,7 @@ public final class EventLoop implements AutoCloseable {
         this.nowNs = clock.getMonotonicNs();
     }
 
-    /** Returns the monotonic time as of the last socket read or the end of the last poll. */
+    /** Returns the monotonic time as of the last socket read or the start of the current step of the loop. */
     public long getNowNs() {
         return nowNs;
     }
@@ -57,6 +66,10 @@ public final class EventLoop implements AutoCloseable {
     /** Returns the network, for protocols that do not use {@link Connection}. */
     public Network getNetwork() {
         return network;
+    }
+
+    public StageLatencies getStageLatencies() {
+        return stageLatencies;
     }
 
     /** Adds {@code agent} after the existing agents. */
@@ -114,8 +127,7 @@ public final class EventLoop implements AutoCloseable {
 
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
     public int runOnce(long maxWaitNs) {
-        flushConnections();
-        int workCount = maxWaitNs > 0 ? waitForNetwork(maxWaitNs) : network.poll(0);
+        int workCount = pollNetwork(maxWaitNs);
         refreshTime();
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
@@ -127,7 +139,8 @@ public final class EventLoop implements AutoCloseable {
         for (int index = 0; index < agents.size(); index++) {
             workCount += agents.get(index).doWork(nowNs);
         }
-        flushConnections();
+        workCount += unflushedConnections.size();
+        finishIteration(workCount > 0);
         return workCount;
     }
 
@@ -143,6 +156,7 @@ public final class EventLoop implements AutoCloseable {
 
     long refreshTime() {
         nowNs = clock.getMonotonicNs();
+        workStartNs = Math.min(workStartNs, nowNs);
         return nowNs;
     }
 
@@ -150,8 +164,12 @@ public final class EventLoop implements AutoCloseable {
         return frameReader;
     }
 
-    void scheduleFlush(Connection connection) {
-        unflushedConnections.add(connection);
+    void scheduleFlush(Connection connection, boolean prioritized) {
+        if (prioritized) {
+            unflushedConnections.addFirst(connection);
+        } else {
+            unflushedConnections.addLast(connection);
+        }
     }
 
     private long getNextTimerDeadlineNs() {
@@ -159,15 +177,28 @@ public final class EventLoop implements AutoCloseable {
         return timer == null ? Timer.NEVER : timer.getQueuedDeadlineNs();
     }
 
-    private int waitForNetwork(long maxWaitNs) {
-        waiting = true;
-        int readyCount = network.poll(Math.max(0, Math.min(maxWaitNs, getNextDeadlineNs() - refreshTime())));
+    private int pollNetwork(long maxWaitNs) {
+        waiting = maxWaitNs > 0;
+        long waitNs = Math.max(0, Math.min(maxWaitNs, getNextDeadlineNs() - refreshTime()));
+        workStartNs = Long.MAX_VALUE;
+        int readyCount = network.poll(waitNs);
         waiting = false;
         return readyCount;
     }
 
+    private void finishIteration(boolean hadWork) {
+        if (!unflushedConnections.isEmpty()) {
+            long flushStartNs = refreshTime();
+            flushConnections();
+            stageLatencies.record(Stage.REPLY, refreshTime() - flushStartNs);
+        }
+        if (hadWork) {
+            stageLatencies.record(Stage.ITERATION, refreshTime() - workStartNs);
+        }
+    }
+
     private void flushConnections() {
-        while (!unflushedConnections.isEmpty()) {
+        for (int count = 0; count < MAX_WRITES_PER_ITERATION && !unflushedConnections.isEmpty(); count++) {
             unflushedConnections.remove().runScheduledFlush();
         }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The operating system's clock, sockets and threads. */
@@ -18,9 +19,19 @@ public final class SystemPlatform implements Platform {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
     private final Clock clock = new SystemClock();
-    private final NioNetwork network = new NioNetwork();
+    private final NioNetwork nioNetwork = new NioNetwork();
+    private final Network network;
     private final SecureRandom random = new SecureRandom();
     private final List<ExecutorService> executors = new ArrayList<>();
+
+    public SystemPlatform() {
+        this(UnaryOperator.identity());
+    }
+
+    /** Creates a platform whose network is wrapped by {@code networkDecorator}. */
+    public SystemPlatform(UnaryOperator<Network> networkDecorator) {
+        network = networkDecorator.apply(nioNetwork);
+    }
 
     @Override
     public Clock getClock() {
@@ -50,7 +61,7 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public void close() {
-        network.close();
+        nioNetwork.close();
         executors.forEach(ExecutorService::shutdown);
         try {
             for (ExecutorService executor : executors) {

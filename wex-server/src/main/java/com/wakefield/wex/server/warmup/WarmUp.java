@@ -1,0 +1,132 @@
+package com.wakefield.wex.server.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.gateway.GatewayNode;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.agrona.CloseHelper;
+import org.agrona.IoUtil;
+
+/**
+ * Makes the JVM compile the order path before the node starts. It runs a private one-partition exchange in this
+ * process, on loopback sockets and temporary files, through bursts, overload and failovers. Without it, the first
+ * seconds of trading, the first surge and the first failover would each run in the interpreter.
+ */
+public final class WarmUp {
+    private static final int ROUND_COUNT = 10;
+    private static final long ROUND_DURATION_NS = MILLISECONDS.toNanos(300);
+    private static final int SYMBOL_COUNT = 200;
+    private static final int SESSION_COUNT = 16;
+    private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
+
+    private final Path directory;
+    private final ClusterConfig config;
+    private final Map<Endpoint, Endpoint> boundEndpoints = new HashMap<>();
+    private final List<RunningNode> nodes = new ArrayList<>();
+
+    private record RunningNode(NodeConfig config, EventLoop loop, Node node) implements AutoCloseable {
+        @Override
+        public void close() {
+            CloseHelper.closeAll(loop, node);
+        }
+    }
+
+    private WarmUp(Path directory, ClusterConfig realConfig) {
+        RandomGenerator random = new SecureRandom();
+        ClusterSettings settings = realConfig.settings();
+        this.directory = directory;
+        this.config = new ClusterConfig(
+                realConfig.tradingDay(),
+                new ClusterSettings(
+                        settings.syncBeforeAck(),
+                        settings.replyPolicy(),
+                        Integer.MAX_VALUE,
+                        Integer.MAX_VALUE,
+                        0,
+                        false),
+                NodePlanner.planNodes(new NodeCounts(1, 2, 0, List.of()), List.of("warm-up"), 1),
+                Listings.assignPartitions(Listings.generate(SYMBOL_COUNT), 1),
+                Accounts.generate(SESSION_COUNT, random),
+                Long.toHexString(random.nextLong()));
+    }
+
+    /** Blocks for about three seconds. {@code directory} is created and deleted; log output is discarded meanwhile. */
+    public static void run(Path directory, ClusterConfig realConfig) {
+        PrintStream log = System.err;
+        System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+        IoUtil.delete(directory.toFile(), false);
+        try {
+            new WarmUp(directory, realConfig).runRounds();
+        } finally {
+            System.setErr(log);
+            IoUtil.delete(directory.toFile(), true);
+        }
+    }
+
+    private void runRounds() {
+        try (EventLoop clientLoop = createLoop()) {
+            config.nodes().forEach(node -> nodes.add(startNode(node)));
+            WarmUpTraffic traffic = new WarmUpTraffic(clientLoop, config);
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                nodes.replaceAll(
+                        running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
+                long endNs = clientLoop.getClock().getMonotonicNs() + ROUND_DURATION_NS;
+                while (clientLoop.getNowNs() < endNs) {
+                    runIteration(clientLoop, traffic);
+                }
+            }
+        } finally {
+            CloseHelper.closeAll(nodes);
+        }
+    }
+
+    private void runIteration(EventLoop clientLoop, WarmUpTraffic traffic) {
+        traffic.sendBurst();
+        clientLoop.runOnce(0);
+        for (RunningNode running : nodes) {
+            running.loop().runOnce(0);
+        }
+    }
+
+    private RunningNode restartNode(RunningNode running) {
+        running.close();
+        return startNode(running.config());
+    }
+
+    private RunningNode startNode(NodeConfig nodeConfig) {
+        EventLoop loop = createLoop();
+        Node node = nodeConfig.kind() == NodeKind.GATEWAY
+                ? new GatewayNode(loop, config, nodeConfig)
+                : new ReplicaNode(
+                        loop, new FileSystemDisk(directory.resolve(nodeConfig.name())), config, nodeConfig, LOG_SIZES);
+        return new RunningNode(nodeConfig, loop, node);
+    }
+
+    private EventLoop createLoop() {
+        return new EventLoop(new SystemPlatform(network -> new LoopbackNetwork(network, boundEndpoints)));
+    }
+}

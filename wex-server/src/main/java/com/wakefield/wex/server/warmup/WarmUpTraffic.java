@@ -1,0 +1,107 @@
+package com.wakefield.wex.server.warmup;
+
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests in about the real mix, plus every rare kind: the JVM discards compiled code that meets an untaken branch.
+ */
+final class WarmUpTraffic {
+    private static final int RECENT_ORDER_COUNT = 1 << 15;
+    private static final int LEVEL_COUNT = 64;
+    private static final int OVERLOAD_BURST_SIZE = 10_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<TradingSession> sessions = new ArrayList<>();
+    private final List<Listing> listings;
+    private final @Nullable SentOrder[] recentOrders = new SentOrder[RECENT_ORDER_COUNT];
+    private long orderId;
+
+    private record SentOrder(TradingSession session, long firstOrderId, long symbol, int price) {}
+
+    WarmUpTraffic(EventLoop loop, ClusterConfig config) {
+        listings = config.listings();
+        List<NodeConfig> gateways = config.getNodes(NodeKind.GATEWAY);
+        for (Account account : config.getAccounts(AccessProtocol.NATIVE)) {
+            Endpoint gateway = gateways.get(account.session() % gateways.size()).getEndpoint(Service.ORDER);
+            SessionOptions options = new SessionOptions(List.of(gateway), account.credentials(), config.tradingDay());
+            sessions.add(new TradingSession(loop, options, report -> {}));
+        }
+    }
+
+    /** Sends a few requests, and now and then more than the gateway has credit for. */
+    void sendBurst() {
+        if (sessions.get(0).getUnansweredCount() < 100) {
+            int count = random.nextInt(1_000) == 0 ? OVERLOAD_BURST_SIZE : random.nextInt(1 << random.nextInt(8));
+            for (int index = 0; index < count; index++) {
+                sendRequest(random.nextInt(RECENT_ORDER_COUNT));
+            }
+        }
+    }
+
+    private void sendRequest(int orderIndex) {
+        SentOrder order = recentOrders[orderIndex];
+        int permille = random.nextInt(1_000);
+        if (order == null) {
+            recentOrders[orderIndex] = enterOrder();
+        } else if (permille < 10) {
+            sendRareRequest(order, permille);
+        } else if (permille < 170) {
+            int price = order.price() + random.nextInt(-2, 3) * Prices.getTickSize(order.price());
+            order.session().replace(++orderId, order.firstOrderId(), order.symbol(), drawQuantity(), price);
+        } else {
+            order.session().cancel(order.firstOrderId(), order.symbol());
+            recentOrders[orderIndex] = enterOrder();
+        }
+    }
+
+    private SentOrder enterOrder() {
+        TradingSession session = sessions.get(random.nextInt(sessions.size()));
+        Listing listing = listings.get(random.nextInt(listings.size()));
+        long symbol = Symbols.encode(listing.symbol());
+        Side side = drawSide();
+        int level = random.nextInt(-2, LEVEL_COUNT);
+        int price = listing.referencePrice()
+                + (side == Side.BUY ? -level : level) * Prices.getTickSize(listing.referencePrice());
+        session.enter(++orderId, symbol, side, drawQuantity(), price, level < -1 ? TimeInForce.IOC : TimeInForce.DAY);
+        return new SentOrder(session, orderId, symbol, price);
+    }
+
+    private void sendRareRequest(SentOrder order, int kind) {
+        TradingSession session = order.session();
+        switch (kind) {
+            case 0 -> session.massCancel(++orderId, order.symbol());
+            case 1 -> session.reduce(order.firstOrderId(), order.symbol(), drawQuantity());
+            case 2 ->
+                session.enter(++orderId, order.symbol(), drawSide(), drawQuantity(), order.price(), TimeInForce.FOK);
+            case 3 -> session.enter(order.firstOrderId(), order.symbol(), Side.BUY, 1, order.price(), TimeInForce.DAY);
+            case 4 -> session.enter(++orderId, order.symbol(), Side.BUY, 0, order.price(), TimeInForce.DAY);
+            default -> session.enterMarket(++orderId, order.symbol(), drawSide(), drawQuantity(), TimeInForce.IOC);
+        }
+    }
+
+    private Side drawSide() {
+        return random.nextBoolean() ? Side.BUY : Side.SELL;
+    }
+
+    private int drawQuantity() {
+        return 100 * random.nextInt(1, 9);
+    }
+}

@@ -1,0 +1,47 @@
+package com.wakefield.wex.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** Histograms of the time that one event loop's work spends in each stage of the order path. */
+public final class StageLatencies {
+    private static final long MAX_DURATION_NS = SECONDS.toNanos(10);
+    private static final long RESOLUTION_NS = 16;
+    private static final int SIGNIFICANT_DIGITS = 2;
+
+    /** The stages, in the order in which an order passes them. */
+    public enum Stage {
+        /** Gateway: the wait of an input that could not be forwarded at once. */
+        QUEUE,
+        /** Gateway: from forwarding an input until a replica has acknowledged it. Sampled. */
+        PARTITION,
+        /** Primary: from writing an entry until it is saved. Sampled. */
+        REPLICATION,
+        /** Replica: applying one entry. */
+        MATCH,
+        /** Replica: from one input's answer to the next within an entry. Sampled. */
+        MATCH_INPUT,
+        /** Any node: writing one iteration's output to the sockets. */
+        REPLY,
+        /** Any node: a whole iteration of the event loop that had work. */
+        ITERATION
+    }
+
+    private final Map<Stage, Histogram> histograms = new EnumMap<>(Stage.class);
+
+    public void record(Stage stage, long durationNs) {
+        histograms
+                .computeIfAbsent(stage, key -> new Histogram(RESOLUTION_NS, MAX_DURATION_NS, SIGNIFICANT_DIGITS))
+                .recordValue(Math.max(0, Math.min(durationNs, MAX_DURATION_NS)));
+    }
+
+    /** Returns the nanosecond histograms of the stages that have had values, and starts new ones. */
+    public Map<Stage, Histogram> takeHistograms() {
+        Map<Stage, Histogram> taken = new EnumMap<>(histograms);
+        histograms.clear();
+        return taken;
+    }
+}
