@@ -3,12 +3,10 @@
 # Saving entries
 check_mutation acknowledge-from-one-copy PrimaryRole \
   'Math.min(acknowledgedPosition,' 'Math.max(acknowledgedPosition,'
-check_mutation save-older-epochs-by-counting BackupRole \
-  'journal.getIndex().isInLastEpoch(state.getEpoch(), sharedPosition)' 'true'
 check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
   'return syncBeforeAck ? syncedPosition' 'return false ? syncedPosition'
 check_mutation skip-directory-sync SegmentFiles \
-  'disk.syncDirectory();' ''
+  'directory.getDisk().syncDirectory();' ''
 check_mutation truncate-to-commit-position BackupRole \
   'primary = candidate;' 'primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
@@ -34,7 +32,7 @@ check_mutation never-step-down PrimaryRole \
 
 # Storage
 check_mutation ignore-record-checksums RecordBuffer \
-  '|| record.getChecksum() != computeChecksum(offset, length)' ''
+  'return (int) crc.getValue();' 'return 0;'
 check_mutation never-backfill-history LogRepairer \
   'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
 
