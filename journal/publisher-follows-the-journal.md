@@ -37,3 +37,14 @@ over the blocks replaces an index. The blocks are not compressed yet; a 3.5-bill
 
 A checkpoint copies the matcher's state on the event loop. A second matcher on another thread would avoid that pause but double the
 matching, so the pause stays and is limited to 0.1% of the time.
+
+## At the full surge
+
+With 1.5 million messages/s on two partitions and 2,500 subscribers, all four publishers were at 100% of a core on a quiet machine.
+Three changes went in together: levels are read in one walk of the trie, the link interval went from 5 to 10 ms, and both relays use
+the same publisher, so that the other only matches. At a load average of 32, the active publishers were then at 92-95% and the standbys
+at 54-61%, nearly all of it in the matcher. Reserving the matcher's memory at start came after that run.
+
+That run also showed that "current" was defined wrongly, as having been exactly at the end of the journal within 750 ms. Publishers
+flapped between current and stale although no healthy subscriber was more than 651 ms behind. The follower now measures how long it takes
+to reach a saved position that it was told of.

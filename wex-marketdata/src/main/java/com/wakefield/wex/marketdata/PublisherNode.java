@@ -27,6 +27,7 @@ public final class PublisherNode implements Node {
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
         books = new PublisherBooks(loop, listings);
+        books.getEngine().reserveCapacity(cluster.settings().reservedOrders());
         itchFeed = new ItchFeed(loop, disk, cluster, node, books.getEngine());
         checkpointer = new Checkpointer(loop, disk, cluster, node, books.getEngine(), itchFeed);
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());

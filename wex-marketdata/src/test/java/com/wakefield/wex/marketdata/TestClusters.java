@@ -71,6 +71,7 @@ final class TestClusters {
                 new Account(3, "member-1", AccessProtocol.ITCH, ITCH_CREDENTIALS));
         ClusterSettings settings = SettingsTable.replaceValue(
                 ClusterSettings.DEFAULTS, "snapshot_interval_bytes", Integer.toString(CHECKPOINT_INTERVAL_BYTES));
+        settings = SettingsTable.replaceValue(settings, "reserved_orders", "0");
         return new ClusterConfig(MockPartition.TRADING_DAY, settings, nodes, LISTINGS, accounts, SECRET);
     }
 }
