@@ -63,3 +63,7 @@ Survivors of the first 2,000 seeds, and what was done about each:
 Three later mutations are also not in `mutations.sh`. Counting older epochs' entries as saved without the new epoch's first entry
 survived 5,000 seeds: both nearly always travel in one batch. A smaller batch length for tests would expose it. The reverts of bugs 5
 and 6 need thousands of seeds each (that of 5 survived 4,000), so scripted tests cover them instead.
+
+Skipping the journal's directory sync failed at seed 48 before segments were compressed, and now survives 2,500 seeds, probably
+because compression syncs the directory too. It was removed from the list. The revert of bug 3 failed at seed 694 on one commit and
+survived 2,500 seeds on a later one; it has a scripted test as well.

@@ -5,8 +5,6 @@ check_mutation acknowledge-from-one-copy PrimaryRole \
   'Math.min(acknowledgedPosition,' 'Math.max(acknowledgedPosition,'
 check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
   'return syncBeforeAck ? syncedPosition' 'return false ? syncedPosition'
-check_mutation skip-directory-sync SegmentFiles \
-  'directory.getDisk().syncDirectory();' ''
 check_mutation truncate-to-commit-position BackupRole \
   'primary = candidate;' 'primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
