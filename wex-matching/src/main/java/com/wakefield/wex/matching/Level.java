@@ -10,7 +10,7 @@ import org.agrona.UnsafeApi;
  *      0     8  {@link OrderList} header of the level's orders, in time priority
  *      8     8  sum of their open quantities
  *     16     4  number of orders
- *     20     4  price
+ *     20     4  key, only in a {@link PriceTrie}
  * </pre>
  */
 final class Level {
@@ -18,15 +18,21 @@ final class Level {
 
     private static final int QUANTITY_OFFSET = 8;
     private static final int ORDER_COUNT_OFFSET = 16;
-    private static final int PRICE_OFFSET = 20;
+    private static final int KEY_OFFSET = 20;
 
     private Level() {}
 
-    static void initialize(long level, int price) {
+    static void initialize(long level, int key) {
         OrderList.clear(level);
         UnsafeApi.putLong(level + QUANTITY_OFFSET, 0);
         UnsafeApi.putInt(level + ORDER_COUNT_OFFSET, 0);
-        UnsafeApi.putInt(level + PRICE_OFFSET, price);
+        UnsafeApi.putInt(level + KEY_OFFSET, key);
+    }
+
+    /** Transfers the orders of {@code source} to the empty level {@code target}. */
+    static void moveOrders(long source, long target) {
+        UnsafeApi.copyMemory(source, target, KEY_OFFSET);
+        initialize(source, getKey(source));
     }
 
     static long getQuantity(long level) {
@@ -45,7 +51,7 @@ final class Level {
         UnsafeApi.putInt(level + ORDER_COUNT_OFFSET, getOrderCount(level) + delta);
     }
 
-    static int getPrice(long level) {
-        return UnsafeApi.getInt(level + PRICE_OFFSET);
+    static int getKey(long level) {
+        return UnsafeApi.getInt(level + KEY_OFFSET);
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.agrona.BitUtil;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a partition's journal determines: what the rules act on, and what a snapshot holds. */
@@ -17,8 +16,10 @@ final class MarketState implements AutoCloseable {
     private static final int RESERVED_BYTES_PER_ORDER = Order.BYTES + OrderIndex.BYTES_PER_ORDER + 32;
 
     final NativeMemory memory = new NativeMemory();
-    final BookStorage storage = new BookStorage(memory);
-    final RecordPool orders = storage.orders();
+    final RecordPool orders = new RecordPool(memory, Order.BYTES);
+    final BookTable bookTable = new BookTable(memory);
+    final PriceTrie trie = new PriceTrie(memory);
+    final PriceLevels levels = new PriceLevels(memory, orders, trie);
     final OrderIndex orderIndex = new OrderIndex(memory, orders);
     final List<OrderBook> books = new ArrayList<>();
     final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
@@ -29,20 +30,21 @@ final class MarketState implements AutoCloseable {
     long exchangeOrderCount;
     long matchCount;
 
-    private final Long2ObjectHashMap<OrderBook> booksBySymbol = new Long2ObjectHashMap<>();
     private @Nullable Session[] sessions = new Session[0];
 
     @Nullable
     OrderBook findBook(long symbol) {
-        return booksBySymbol.get(symbol);
+        int listingIndex = bookTable.findListingIndex(symbol);
+        return listingIndex == BookTable.NOT_LISTED ? null : books.get(listingIndex);
     }
 
     OrderBook findOrAddBook(long symbol, int referencePrice) {
         OrderBook book = findBook(symbol);
         if (book == null) {
-            book = new OrderBook(storage, books.size(), symbol, referencePrice);
+            int listingIndex = bookTable.addBook(symbol);
+            book = new OrderBook(levels, bookTable.getAddress(listingIndex), listingIndex, referencePrice);
             books.add(book);
-            booksBySymbol.put(symbol, book);
+            levels.setSymbolCount(books.size());
         }
         return book;
     }
@@ -73,8 +75,8 @@ final class MarketState implements AutoCloseable {
         return getSession(id);
     }
 
-    BookSide getBookSide(long order) {
-        return books.get(Order.getListingIndex(order)).getSide(Order.getSide(order));
+    long getBookSide(long order) {
+        return Book.getSide(bookTable.getAddress(Order.getListingIndex(order)), Order.getSide(order));
     }
 
     long assignExchangeOrderId() {

@@ -2,7 +2,6 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.Reason;
-import org.jspecify.annotations.Nullable;
 
 /** Runs mass cancels in steps of bounded size. */
 final class MassCanceler {
@@ -19,16 +18,16 @@ final class MassCanceler {
         this.reports = reports;
     }
 
-    /** Runs the first step of a mass cancel in {@code book}, or in all books if it is null. */
-    void startMassCancel(Session session, @Nullable OrderBook book, Request request) {
+    /** Runs the first step of a mass cancel in the request's symbol, or in all symbols if it names none. */
+    void startMassCancel(Session session, Request request) {
         spare.session = session.id;
         spare.requestId = request.requestId;
         spare.queuedUs = request.queuedUs;
         spare.orderId = request.orderId;
         spare.symbol = request.symbol;
         spare.canceledCount = 0;
-        spare.nextListingIndex = book == null ? 0 : book.getListingIndex();
-        spare.endListingIndex = book == null ? state.books.size() : book.getListingIndex() + 1;
+        spare.nextListingIndex = request.isListed() ? request.listingIndex : 0;
+        spare.endListingIndex = request.isListed() ? request.listingIndex + 1 : state.books.size();
         // The answer is the last report of a mass cancel, not the first.
         reports.beginAnswer(0, 0);
         if (!runStep(spare)) {
@@ -57,7 +56,11 @@ final class MassCanceler {
                 return false;
             } else {
                 matcher.cancelDownTo(
-                        session, state.books.get(massCancel.nextListingIndex), handle, 0, Reason.MASS_CANCEL);
+                        session,
+                        state.bookTable.getAddress(massCancel.nextListingIndex),
+                        handle,
+                        0,
+                        Reason.MASS_CANCEL);
                 massCancel.canceledCount++;
             }
         }

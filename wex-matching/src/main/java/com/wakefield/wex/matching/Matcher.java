@@ -27,9 +27,9 @@ final class Matcher {
         this.bookListener = bookListener;
     }
 
-    void enterOrder(Session session, OrderBook book, Request request) {
-        boolean isLimit = request.orderType == Request.LIMIT;
-        boolean mayRest = isLimit && request.timeInForce == Request.DAY;
+    void enterOrder(Session session, Request request) {
+        long book = state.bookTable.getAddress(request.listingIndex);
+        boolean mayRest = request.orderType == Request.LIMIT && request.timeInForce == Request.DAY;
         Reason reason = RequestValidator.validateEnter(request);
         if (reason == Reason.NONE && session.openOrderCount >= state.maxOpenOrdersPerSession && mayRest) {
             reason = Reason.OPEN_ORDER_LIMIT;
@@ -42,75 +42,77 @@ final class Matcher {
         int price = request.price;
         int handle = orders.allocate();
         long order = orders.getAddress(handle);
-        Order.initialize(order, session.id, request.orderId, book.getListingIndex(), request.side);
+        Order.initialize(order, session.id, request.orderId, request.listingIndex, request.side);
         Order.setOrderId(order, request.orderId);
         Order.setExchangeOrderId(order, state.assignExchangeOrderId());
         Order.setOpenQuantity(order, request.quantity);
         Order.setFilledQuantity(order, 0);
-        book.recordEvent(reports.getTimestampNs());
+        Book.recordEvent(book, reports.getTimestampNs());
         reports.reportAccepted(session, book, order, price);
 
-        BookSide oppositeSide = book.getOppositeSide(request.side);
-        int limitPrice = isLimit ? price : oppositeSide.getWorstPrice();
-        if (request.timeInForce != Request.FOK || oppositeSide.canFill(limitPrice, request.quantity)) {
-            matchOrder(session, book, order, oppositeSide, limitPrice);
+        long oppositeSide = Book.getOppositeSide(book, request.side);
+        int limitKey = request.getLimitKey(oppositeSide);
+        if (request.timeInForce != Request.FOK || state.levels.canFill(oppositeSide, limitKey, request.quantity)) {
+            matchOrder(session, book, order, oppositeSide, limitKey);
         }
 
         int remainder = Order.getOpenQuantity(order);
         if (mayRest && remainder > 0) {
             state.registerOrder(session, handle, order);
-            book.getSide(request.side).add(handle, order, price);
-            publishAddition(book, order, price);
+            state.levels.addOrder(Book.getSide(book, request.side), handle, order, price);
+            publishAddition(order, price);
             return;
         }
         if (remainder > 0) {
             Order.setOpenQuantity(order, 0);
-            book.recordEvent(reports.getTimestampNs());
+            Book.recordEvent(book, reports.getTimestampNs());
             reports.reportCanceled(session, book, order, remainder, price, Reason.UNFILLED_REMAINDER);
         }
         orders.free(handle);
     }
 
-    void cancelOrder(Session session, OrderBook book, Request request) {
-        int handle = findTargetOrRefuse(session, book, request, RequestValidator.validateCancel(request));
+    void cancelOrder(Session session, Request request) {
+        long book = state.bookTable.getAddress(request.listingIndex);
+        int handle = findTargetOrRefuse(session, request, RequestValidator.validateCancel(request));
         if (handle != NULL) {
             cancelDownTo(session, book, handle, request.quantity, Reason.NONE);
         }
     }
 
     /** Cancels the shares of a resting order that exceed {@code totalQuantity}, earlier fills included. */
-    void cancelDownTo(Session session, OrderBook book, int handle, int totalQuantity, Reason reason) {
+    void cancelDownTo(Session session, long book, int handle, int totalQuantity, Reason reason) {
         long order = orders.getAddress(handle);
-        BookSide side = book.getSide(Order.getSide(order));
-        int price = side.getPrice(order);
+        long side = Book.getSide(book, Order.getSide(order));
+        int price = Order.getPrice(order);
         int canceledQuantity = Math.max(0, Order.getOpenQuantity(order) - getUnfilledQuantity(order, totalQuantity));
-        side.reduce(order, canceledQuantity);
-        book.recordEvent(reports.getTimestampNs());
+        state.levels.reduceOrder(side, order, canceledQuantity);
+        Book.recordEvent(book, reports.getTimestampNs());
         reports.reportCanceled(session, book, order, canceledQuantity, price, reason);
-        publishReduction(book, order, canceledQuantity);
+        publishReduction(order, canceledQuantity);
         releaseIfClosed(session, handle, order);
     }
 
-    void replaceOrder(Session session, OrderBook book, Request request) {
-        int handle = findTargetOrRefuse(session, book, request, RequestValidator.validateReplace(request));
+    void replaceOrder(Session session, Request request) {
+        long book = state.bookTable.getAddress(request.listingIndex);
+        int handle = findTargetOrRefuse(session, request, RequestValidator.validateReplace(request));
         if (handle == NULL) {
             return;
         }
         long order = orders.getAddress(handle);
-        BookSide side = book.getSide(Order.getSide(order));
+        long side = Book.getSide(book, Order.getSide(order));
         int price = request.price;
         int openQuantity = getUnfilledQuantity(order, request.quantity);
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
         Order.setOrderId(order, request.orderId);
-        book.recordEvent(reports.getTimestampNs());
-        if (openQuantity == 0 || (price == side.getPrice(order) && canceledQuantity >= 0)) {
-            side.reduce(order, canceledQuantity);
+        Book.recordEvent(book, reports.getTimestampNs());
+        if (openQuantity == 0 || (price == Order.getPrice(order) && canceledQuantity >= 0)) {
+            state.levels.reduceOrder(side, order, canceledQuantity);
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
-            publishReduction(book, order, canceledQuantity);
+            publishReduction(order, canceledQuantity);
         } else {
             long previousExchangeOrderId = Order.getExchangeOrderId(order);
-            side.reduce(order, Order.getOpenQuantity(order));
+            state.levels.reduceOrder(side, order, Order.getOpenQuantity(order));
             Order.setOpenQuantity(order, openQuantity);
             Order.setExchangeOrderId(order, state.assignExchangeOrderId());
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
@@ -120,15 +122,15 @@ final class Matcher {
     }
 
     /** Trades or queues a replaced order that has lost its priority. */
-    private void reenterOrder(Session session, OrderBook book, int handle, int price, long previousExchangeOrderId) {
+    private void reenterOrder(Session session, long book, int handle, int price, long previousExchangeOrderId) {
         long order = orders.getAddress(handle);
-        BookSide side = book.getSide(Order.getSide(order));
-        BookSide oppositeSide = book.getOppositeSide(Order.getSide(order));
-        if (!oppositeSide.isCrossedBy(price)) {
-            side.add(handle, order, price);
+        long side = Book.getSide(book, Order.getSide(order));
+        long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
+        if (!BookSide.isCrossedBy(oppositeSide, price)) {
+            state.levels.addOrder(side, handle, order, price);
             if (bookListener != null) {
                 bookListener.onOrderReplaced(
-                        book,
+                        getBookView(order),
                         previousExchangeOrderId,
                         Order.getExchangeOrderId(order),
                         price,
@@ -137,56 +139,57 @@ final class Matcher {
             return;
         }
         if (bookListener != null) {
-            bookListener.onOrderDeleted(book, previousExchangeOrderId);
+            bookListener.onOrderDeleted(getBookView(order), previousExchangeOrderId);
         }
-        matchOrder(session, book, order, oppositeSide, price);
+        matchOrder(session, book, order, oppositeSide, BookSide.toKey(oppositeSide, price));
         if (Order.getOpenQuantity(order) > 0) {
-            side.add(handle, order, price);
-            publishAddition(book, order, price);
+            state.levels.addOrder(side, handle, order, price);
+            publishAddition(order, price);
         }
     }
 
     /** Returns the handle of the order that {@code request} names, or answers the request and returns {@code NULL}. */
-    private int findTargetOrRefuse(Session session, OrderBook book, Request request, Reason rejectReason) {
+    private int findTargetOrRefuse(Session session, Request request, Reason rejectReason) {
         if (rejectReason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, rejectReason);
             return NULL;
         }
         int handle = state.orderIndex.find(session.id, request.firstOrderId);
-        if (handle == NULL || Order.getListingIndex(orders.getAddress(handle)) != book.getListingIndex()) {
+        if (handle == NULL || Order.getListingIndex(orders.getAddress(handle)) != request.listingIndex) {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return NULL;
         }
         return handle;
     }
 
-    private void matchOrder(Session session, OrderBook book, long incoming, BookSide oppositeSide, int limitPrice) {
+    private void matchOrder(Session session, long book, long incoming, long oppositeSide, int limitKey) {
         int tradeCount = 0;
-        while (oppositeSide.isCrossedBy(limitPrice) && Order.getOpenQuantity(incoming) > 0) {
+        while (BookSide.getBestKey(oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
             sweepPrefetcher.prefetchLevels(oppositeSide, tradeCount++);
             executeTrade(session, book, incoming, oppositeSide);
         }
     }
 
-    private void executeTrade(Session session, OrderBook book, long incoming, BookSide oppositeSide) {
-        int restingHandle = oppositeSide.getFirstOrder();
+    private void executeTrade(Session session, long book, long incoming, long oppositeSide) {
+        int restingHandle = state.levels.getFirstOrder(oppositeSide);
         long resting = orders.getAddress(restingHandle);
         Session restingSession = state.getSession(Order.getSession(resting));
-        int price = oppositeSide.getPrice(resting);
+        int price = Order.getPrice(resting);
         int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(resting));
         long matchId = state.assignMatchId();
 
-        oppositeSide.reduce(resting, quantity);
+        state.levels.reduceOrder(oppositeSide, resting, quantity);
         Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
         Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
         Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);
-        book.recordTrade(price, quantity);
-        book.recordEvent(reports.getTimestampNs());
+        getBookView(resting).recordTrade(price, quantity);
+        Book.recordEvent(book, reports.getTimestampNs());
 
         reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED);
         reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED);
         if (bookListener != null) {
-            bookListener.onOrderExecuted(book, Order.getExchangeOrderId(resting), price, quantity, matchId);
+            bookListener.onOrderExecuted(
+                    getBookView(resting), Order.getExchangeOrderId(resting), price, quantity, matchId);
         }
         releaseIfClosed(restingSession, restingHandle, resting);
     }
@@ -197,10 +200,10 @@ final class Matcher {
         }
     }
 
-    private void publishAddition(OrderBook book, long order, int price) {
+    private void publishAddition(long order, int price) {
         if (bookListener != null) {
             bookListener.onOrderAdded(
-                    book,
+                    getBookView(order),
                     Order.getExchangeOrderId(order),
                     Side.get(Order.getSide(order)),
                     price,
@@ -208,15 +211,19 @@ final class Matcher {
         }
     }
 
-    private void publishReduction(OrderBook book, long order, int canceledQuantity) {
+    private void publishReduction(long order, int canceledQuantity) {
         if (bookListener == null || canceledQuantity == 0) {
             return;
         }
         if (Order.getOpenQuantity(order) == 0) {
-            bookListener.onOrderDeleted(book, Order.getExchangeOrderId(order));
+            bookListener.onOrderDeleted(getBookView(order), Order.getExchangeOrderId(order));
         } else {
-            bookListener.onOrderReduced(book, Order.getExchangeOrderId(order), canceledQuantity);
+            bookListener.onOrderReduced(getBookView(order), Order.getExchangeOrderId(order), canceledQuantity);
         }
+    }
+
+    private OrderBook getBookView(long order) {
+        return state.books.get(Order.getListingIndex(order));
     }
 
     private static int getUnfilledQuantity(long order, int totalQuantity) {

@@ -124,7 +124,15 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return found == null ? 0 : found.lastReportSequence;
     }
 
+    /** Returns the book of {@code symbol}, or null if it is not listed. */
     public @Nullable OrderBook findBook(long symbol) {
+        if (isClosed) {
+            // The symbol table reads native memory.
+            return books.stream()
+                    .filter(book -> book.getSymbol() == symbol)
+                    .findFirst()
+                    .orElse(null);
+        }
         return state.findBook(symbol);
     }
 

@@ -8,7 +8,7 @@ import org.agrona.UnsafeApi;
  * <pre>
  * offset  size  field
  *      0     4  next order in the same bucket of the {@link OrderIndex}
- *      4     4  handle of the {@link Level}, which has the price
+ *      4     4  price
  *      8     8  {@link OrderList} links of the level
  *     16     8  {@link OrderList} links of the session's orders in this symbol
  *     24     8  first client order ID
@@ -27,7 +27,7 @@ final class Order {
     static final int LEVEL_LINKS_OFFSET = 8;
     static final int SESSION_LINKS_OFFSET = 16;
 
-    private static final int LEVEL_HANDLE_OFFSET = 4;
+    private static final int PRICE_OFFSET = 4;
     private static final int FIRST_ORDER_ID_OFFSET = 24;
     private static final int ORDER_ID_OFFSET = 32;
     private static final int EXCHANGE_ORDER_ID_OFFSET = 40;
@@ -63,12 +63,12 @@ final class Order {
         return UnsafeApi.getByte(order + SIDE_OFFSET);
     }
 
-    static int getLevelHandle(long order) {
-        return UnsafeApi.getInt(order + LEVEL_HANDLE_OFFSET);
+    static int getPrice(long order) {
+        return UnsafeApi.getInt(order + PRICE_OFFSET);
     }
 
-    static void setLevelHandle(long order, int levelHandle) {
-        UnsafeApi.putInt(order + LEVEL_HANDLE_OFFSET, levelHandle);
+    static void setPrice(long order, int price) {
+        UnsafeApi.putInt(order + PRICE_OFFSET, price);
     }
 
     static long getOrderId(long order) {

@@ -14,21 +14,23 @@ public final class OrderBook {
     private final long symbol;
     private final int referencePrice;
 
-    /** Offers, then bids: indexed by the low bit of a side's wire value, which avoids an unpredictable branch. */
-    private final BookSide[] sides;
+    private final PriceLevels levels;
 
-    private long symbolSequence;
-    private long lastEventTimestampNs;
+    /** The address of the {@link Book} record, which is invalid once {@link #isDetached}. */
+    private final long book;
+
+    private boolean isDetached;
     private int lastTradePrice;
     private int lastTradeQuantity;
     private long volume;
     private long tradeCount;
 
-    OrderBook(BookStorage storage, int listingIndex, long symbol, int referencePrice) {
+    OrderBook(PriceLevels levels, long book, int listingIndex, int referencePrice) {
         this.listingIndex = listingIndex;
-        this.symbol = symbol;
+        this.symbol = Book.getSymbol(book);
         this.referencePrice = referencePrice;
-        sides = new BookSide[] {new BookSide(storage, Side.SELL), new BookSide(storage, Side.BUY)};
+        this.levels = levels;
+        this.book = book;
     }
 
     /** Returns the index of this book in {@link MatchingEngine#getBooks()}. */
@@ -46,12 +48,12 @@ public final class OrderBook {
 
     /** Returns the sequence number of the symbol's latest event, or 0. */
     public long getSymbolSequence() {
-        return symbolSequence;
+        return isDetached ? 0 : Book.getSymbolSequence(book);
     }
 
     /** Returns the timestamp of the symbol's latest event, or 0. */
     public long getLastEventTimestampNs() {
-        return lastEventTimestampNs;
+        return isDetached ? 0 : Book.getLastEventTimestampNs(book);
     }
 
     /** Returns the price of the latest trade, or 0. */
@@ -77,27 +79,17 @@ public final class OrderBook {
      * number.
      */
     public int forEachLevel(Side side, int maxLevelCount, LevelVisitor visitor) {
-        return getSide(side.value()).forEachLevel(maxLevelCount, visitor);
+        return isDetached ? 0 : levels.forEachLevel(Book.getSide(book, side.value()), maxLevelCount, visitor);
     }
 
     /** Visits the resting orders of {@code side} in priority order. */
     public void forEachOrder(Side side, OrderVisitor visitor) {
-        BookSide bookSide = getSide(side.value());
-        bookSide.forEachOrder(order -> visitor.onOrder(
-                Order.getExchangeOrderId(order), bookSide.getPrice(order), Order.getOpenQuantity(order)));
-    }
-
-    BookSide getSide(short side) {
-        return sides[side & 1];
-    }
-
-    BookSide getOppositeSide(short side) {
-        return sides[~side & 1];
-    }
-
-    void recordEvent(long timestampNs) {
-        lastEventTimestampNs = timestampNs;
-        symbolSequence++;
+        if (!isDetached) {
+            levels.forEachOrder(
+                    Book.getSide(book, side.value()),
+                    order -> visitor.onOrder(
+                            Order.getExchangeOrderId(order), Order.getPrice(order), Order.getOpenQuantity(order)));
+        }
     }
 
     void recordTrade(int price, int quantity) {
@@ -107,15 +99,14 @@ public final class OrderBook {
         tradeCount++;
     }
 
+    /** Makes the book read as empty, so that a view that outlives its engine does not read freed memory. */
     void detach() {
-        for (BookSide side : sides) {
-            side.detach();
-        }
+        isDetached = true;
     }
 
     void writeCounters(DataOutput output) throws IOException {
-        output.writeLong(symbolSequence);
-        output.writeLong(lastEventTimestampNs);
+        output.writeLong(getSymbolSequence());
+        output.writeLong(getLastEventTimestampNs());
         output.writeInt(lastTradePrice);
         output.writeInt(lastTradeQuantity);
         output.writeLong(volume);
@@ -123,8 +114,7 @@ public final class OrderBook {
     }
 
     void readCounters(DataInput input) throws IOException {
-        symbolSequence = input.readLong();
-        lastEventTimestampNs = input.readLong();
+        Book.setLastEvent(book, input.readLong(), input.readLong());
         lastTradePrice = input.readInt();
         lastTradeQuantity = input.readInt();
         volume = input.readLong();

@@ -51,7 +51,11 @@ final class OrderIndex {
 
     /** Returns the order's handle, or {@code NULL}. */
     int find(int session, long firstOrderId) {
-        int handle = getFirstInBucket(getBucket(session, firstOrderId));
+        return findInBucket(getBucket(session, firstOrderId), session, firstOrderId);
+    }
+
+    int findInBucket(long bucket, int session, long firstOrderId) {
+        int handle = getFirstInBucket(bucket);
         while (handle != NULL) {
             long order = orders.getAddress(handle);
             if (Order.getFirstOrderId(order) == firstOrderId && Order.getSession(order) == session) {

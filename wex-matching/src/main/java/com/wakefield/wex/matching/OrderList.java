@@ -12,10 +12,12 @@ import org.agrona.UnsafeApi;
  */
 final class OrderList {
     static final int HEADER_BYTES = 8;
+    static final int FIRST_OFFSET = 0;
+    static final int LAST_OFFSET = 4;
 
     // A header has the layout of a pair of links: its next order is the first, and its previous order is the last.
-    private static final int NEXT_OFFSET = 0;
-    private static final int PREVIOUS_OFFSET = 4;
+    private static final int NEXT_OFFSET = FIRST_OFFSET;
+    private static final int PREVIOUS_OFFSET = LAST_OFFSET;
 
     private OrderList() {}
 
@@ -24,11 +26,11 @@ final class OrderList {
     }
 
     static int getFirst(long header) {
-        return UnsafeApi.getInt(header + NEXT_OFFSET);
+        return UnsafeApi.getInt(header + FIRST_OFFSET);
     }
 
     static int getLast(long header) {
-        return UnsafeApi.getInt(header + PREVIOUS_OFFSET);
+        return UnsafeApi.getInt(header + LAST_OFFSET);
     }
 
     static int getPrevious(long order, int linksOffset) {
@@ -43,7 +45,7 @@ final class OrderList {
         int last = getLast(header);
         UnsafeApi.putInt(order + linksOffset + NEXT_OFFSET, NULL);
         UnsafeApi.putInt(order + linksOffset + PREVIOUS_OFFSET, last);
-        UnsafeApi.putInt(header + PREVIOUS_OFFSET, handle);
+        UnsafeApi.putInt(header + LAST_OFFSET, handle);
         UnsafeApi.putInt(getLinks(orders, header, linksOffset, last) + NEXT_OFFSET, handle);
     }
 
@@ -54,7 +56,8 @@ final class OrderList {
         UnsafeApi.putInt(getLinks(orders, header, linksOffset, next) + PREVIOUS_OFFSET, previous);
     }
 
-    private static long getLinks(RecordPool orders, long header, int linksOffset, int handle) {
+    /** Returns the address of an order's links, or {@code header} if {@code handle} is {@code NULL}. */
+    static long getLinks(RecordPool orders, long header, int linksOffset, int handle) {
         // Selects without a branch: whether an order is at an end of its list is unpredictable.
         long nullMask = (handle - 1L) >> (Long.SIZE - 1);
         return (header & nullMask) | ((orders.getAddress(handle) + linksOffset) & ~nullMask);

@@ -7,17 +7,20 @@ import org.agrona.UnsafeApi;
  * a load that misses blocks the reorder buffer, so the loads need a loop that does nothing else.
  */
 final class PrefetchQueue {
+    private final MarketState state;
     private final RecordPool orders;
-    private final RecordPool levels;
     private final long[] addresses;
+    private final long[] orderLinks;
     private int addressCount;
+    private int orderLinkCount;
 
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
     private int loadedSum;
 
-    PrefetchQueue(BookStorage storage, int capacity) {
-        orders = storage.orders();
-        levels = storage.levels();
+    PrefetchQueue(MarketState state, int capacity) {
+        this.state = state;
+        orders = state.orders;
+        orderLinks = new long[capacity];
         addresses = new long[capacity];
     }
 
@@ -30,16 +33,26 @@ final class PrefetchQueue {
         addAddress(orders.getAddress(handle));
     }
 
-    void addNeighbors(long order, int linksOffset) {
-        addOrder(OrderList.getNext(order, linksOffset));
-        addOrder(OrderList.getPrevious(order, linksOffset));
+    /** Adds the address of an order's handle. The flush that loads it adds the order. */
+    void addOrderLink(long link) {
+        addAddress(link);
+        orderLinks[orderLinkCount++] = link;
     }
 
-    /** Adds both ends of the record, which may span two cache lines. */
-    void addLevel(int handle) {
-        long level = levels.getAddress(handle);
-        addAddress(level);
-        addAddress(level + Level.BYTES - 1);
+    /** Adds the links that removing {@code order} from its two lists updates, other than those in its level. */
+    void addNeighbors(long order) {
+        addOrder(OrderList.getNext(order, Order.LEVEL_LINKS_OFFSET));
+        addOrder(OrderList.getPrevious(order, Order.LEVEL_LINKS_OFFSET));
+        long header = state.getSession(Order.getSession(order)).getOrderList(Order.getListingIndex(order));
+        int linksOffset = Order.SESSION_LINKS_OFFSET;
+        addAddress(OrderList.getLinks(orders, header, linksOffset, OrderList.getNext(order, linksOffset)));
+        addAddress(OrderList.getLinks(orders, header, linksOffset, OrderList.getPrevious(order, linksOffset)));
+    }
+
+    /** Adds the lines needed to release an order that was reached through its level. */
+    void addFilledOrder(long order) {
+        addAddress(state.orderIndex.getBucket(Order.getSession(order), Order.getFirstOrderId(order)));
+        addNeighbors(order);
     }
 
     void flush() {
@@ -49,5 +62,9 @@ final class PrefetchQueue {
         }
         loadedSum += sum;
         addressCount = 0;
+        for (int index = 0; index < orderLinkCount; index++) {
+            addOrder(UnsafeApi.getInt(orderLinks[index]));
+        }
+        orderLinkCount = 0;
     }
 }

@@ -2,16 +2,13 @@ package com.wakefield.wex.matching;
 
 import static com.wakefield.wex.matching.RecordPool.NULL;
 
-import com.wakefield.wex.protocol.Prices;
-import com.wakefield.wex.protocol.codec.Side;
 import org.agrona.UnsafeApi;
 
 /**
- * The levels of one side of a book, ordered from the best price, in a path-compressed trie with 16 children a node.
+ * Path-compressed tries of levels, with 16 children a node. {@code rootSlot} is the address of one trie's root.
  *
- * <p>The key is the price's tick number, inverted for bids so that the best price has the lowest key. It has seven
- * hexadecimal digits, which bounds the depth whatever the number of levels and their insertion order. Every node has at
- * least two children, so memory follows the number of levels and not the price range.
+ * <p>A key has seven hexadecimal digits, which bounds the depth whatever the number of levels and their insertion
+ * order. Every node has at least two children, so memory follows the number of levels and not the price range.
  *
  * <p>A reference is a handle followed by three bits of height. Height 0 is a {@link Level}; a node of height {@code h}
  * branches on the {@code h}-th lowest digit.
@@ -24,8 +21,7 @@ import org.agrona.UnsafeApi;
  * </pre>
  */
 final class PriceTrie {
-    static final int NODE_BYTES = 72;
-
+    private static final int NODE_BYTES = 72;
     private static final int KEY_OFFSET = 0;
     private static final int DIGITS_OFFSET = 4;
     private static final int CHILDREN_OFFSET = 8;
@@ -33,140 +29,135 @@ final class PriceTrie {
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
     private static final int HEIGHT_BITS = 3;
     private static final int MAX_HEIGHT = (1 << HEIGHT_BITS) - 1;
-    private static final int MAX_KEY = (1 << (MAX_HEIGHT * DIGIT_BITS)) - 1;
 
-    /** Stands for {@link #root} where the address of a reference is expected. */
-    private static final long ROOT_SLOT = 0;
+    static final int MAX_KEY = (1 << (MAX_HEIGHT * DIGIT_BITS)) - 1;
 
     private final RecordPool nodes;
     private final RecordPool levels;
-    private final int keyInversion;
-    private int root = NULL;
 
-    PriceTrie(RecordPool nodes, RecordPool levels, Side side) {
-        this.nodes = nodes;
-        this.levels = levels;
-        keyInversion = side == Side.BUY ? MAX_KEY : 0;
+    PriceTrie(NativeMemory memory) {
+        nodes = new RecordPool(memory, NODE_BYTES);
+        levels = new RecordPool(memory, Level.BYTES);
     }
 
-    /** Returns the handle of the level at {@code price}, which is added if there is none. */
-    int findOrAddLevel(int price) {
-        int key = toKey(price);
-        long slot = ROOT_SLOT;
-        int reference = root;
+    /** Returns the address of the level at {@code key}, which must exist. */
+    long getLevel(long rootSlot, int key) {
+        int reference = UnsafeApi.getInt(rootSlot);
+        while (getHeight(reference) > 0) {
+            reference = UnsafeApi.getInt(getChildSlot(reference, key));
+        }
+        return getLeaf(reference);
+    }
+
+    /** Returns the address of the level at {@code key}, which is added if there is none. */
+    long findOrAddLevel(long rootSlot, int key) {
+        long slot = rootSlot;
+        int reference = UnsafeApi.getInt(slot);
         if (reference == NULL) {
-            return addLevel(slot, price);
+            return addLevel(slot, key);
         }
         for (int height = getHeight(reference); height > 0; height = getHeight(reference)) {
             long node = getNode(reference);
             int nodeKey = UnsafeApi.getInt(node + KEY_OFFSET);
             if ((key ^ nodeKey) >>> (height * DIGIT_BITS) != 0) {
-                return addLevel(addBranch(slot, reference, nodeKey, key), price);
+                return addLevel(addBranch(slot, reference, nodeKey, key), key);
             }
             int digit = getDigit(key, height);
             int digits = getDigits(node);
             slot = getSlot(node, digit);
             if ((digits & (1 << digit)) == 0) {
                 UnsafeApi.putInt(node + DIGITS_OFFSET, digits | (1 << digit));
-                return addLevel(slot, price);
+                return addLevel(slot, key);
             }
             reference = UnsafeApi.getInt(slot);
         }
-        int levelHandle = getHandle(reference);
-        int levelPrice = Level.getPrice(levels.getAddress(levelHandle));
-        return levelPrice == price ? levelHandle : addLevel(addBranch(slot, reference, toKey(levelPrice), key), price);
+        long level = getLeaf(reference);
+        int levelKey = Level.getKey(level);
+        return levelKey == key ? level : addLevel(addBranch(slot, reference, levelKey, key), key);
     }
 
-    /** Removes and frees the level at {@code price}, which must exist. */
-    void removeLevel(int price) {
-        int key = toKey(price);
-        long parentSlot = ROOT_SLOT;
+    /** Removes and frees the level at {@code key}, which must exist. */
+    void removeLevel(long rootSlot, int key) {
+        long parentSlot = rootSlot;
         int parent = NULL;
-        long slot = ROOT_SLOT;
-        int reference = root;
+        long slot = rootSlot;
+        int reference = UnsafeApi.getInt(slot);
         while (getHeight(reference) > 0) {
             parentSlot = slot;
             parent = reference;
-            slot = getSlot(getNode(parent), getDigit(key, getHeight(parent)));
+            slot = getChildSlot(parent, key);
             reference = UnsafeApi.getInt(slot);
         }
         levels.free(getHandle(reference));
         if (parent == NULL) {
-            root = NULL;
+            UnsafeApi.putInt(rootSlot, NULL);
             return;
         }
         long node = getNode(parent);
         int digits = getDigits(node) & ~(1 << getDigit(key, getHeight(parent)));
         UnsafeApi.putInt(node + DIGITS_OFFSET, digits);
         if (Integer.bitCount(digits) == 1) {
-            setReference(parentSlot, getFirstChild(node, digits));
+            UnsafeApi.putInt(parentSlot, getFirstChild(node, digits));
             nodes.free(getHandle(parent));
         }
     }
 
-    /** Returns the handle of the level after the one at {@code price}, which must exist, or {@code NULL}. */
-    int findNextLevel(int price) {
-        int key = toKey(price);
+    /** Returns the lowest key that is at least {@code minKey}, or {@link BookSide#NO_KEY}. */
+    int findCeilingKey(long rootSlot, int minKey) {
         int successor = NULL;
-        int reference = root;
+        int reference = UnsafeApi.getInt(rootSlot);
         while (getHeight(reference) > 0) {
             long node = getNode(reference);
-            int digit = getDigit(key, getHeight(reference));
-            int higherDigits = getDigits(node) & (-2 << digit);
+            int nodeKey = UnsafeApi.getInt(node + KEY_OFFSET);
+            if ((minKey ^ nodeKey) >>> (getHeight(reference) * DIGIT_BITS) != 0) {
+                return getLowestKey(nodeKey > minKey ? reference : successor);
+            }
+            int higherDigits = getDigits(node) & (-2 << getDigit(minKey, getHeight(reference)));
             if (higherDigits != 0) {
                 successor = getFirstChild(node, higherDigits);
             }
-            reference = UnsafeApi.getInt(getSlot(node, digit));
+            reference = findChild(reference, minKey);
         }
-        while (getHeight(successor) > 0) {
-            long node = getNode(successor);
-            successor = getFirstChild(node, getDigits(node));
-        }
-        return getHandle(successor);
+        return getLowestKey(reference != NULL && Level.getKey(getLeaf(reference)) >= minKey ? reference : successor);
     }
 
-    /** Fills {@code handles} with the best levels, without reading their records. Returns how many it found. */
-    int collectBestLevels(int[] handles) {
-        return root == NULL ? 0 : collectLevels(root, handles, 0);
+    private int getLowestKey(int subtree) {
+        int reference = subtree;
+        while (getHeight(reference) > 0) {
+            long node = getNode(reference);
+            reference = getFirstChild(node, getDigits(node));
+        }
+        return reference == NULL ? BookSide.NO_KEY : Level.getKey(getLeaf(reference));
     }
 
-    private int collectLevels(int reference, int[] handles, int startCount) {
+    /**
+     * Fills {@code addresses} from {@code startCount} with the best levels, without reading them. Returns the new
+     * count.
+     */
+    int collectBestLevels(long rootSlot, long[] addresses, int startCount) {
+        int root = UnsafeApi.getInt(rootSlot);
+        return root == NULL || startCount == addresses.length ? startCount : collectLevels(root, addresses, startCount);
+    }
+
+    private int collectLevels(int reference, long[] addresses, int startCount) {
         if (getHeight(reference) == 0) {
-            handles[startCount] = getHandle(reference);
+            addresses[startCount] = getLeaf(reference);
             return startCount + 1;
         }
         long node = getNode(reference);
         int count = startCount;
-        for (int digits = getDigits(node); digits != 0 && count < handles.length; digits &= digits - 1) {
-            count = collectLevels(getFirstChild(node, digits), handles, count);
+        for (int digits = getDigits(node); digits != 0 && count < addresses.length; digits &= digits - 1) {
+            count = collectLevels(getFirstChild(node, digits), addresses, count);
         }
         return count;
     }
 
-    /** Visits up to {@code maxLevelCount} levels from the best, in one walk of the trie. Returns their number. */
-    int forEachLevel(int maxLevelCount, OrderBook.LevelVisitor visitor) {
-        return root == NULL || maxLevelCount <= 0 ? 0 : visitLevels(root, 0, maxLevelCount, visitor);
-    }
-
-    private int visitLevels(int reference, int startCount, int maxLevelCount, OrderBook.LevelVisitor visitor) {
-        if (getHeight(reference) == 0) {
-            long level = levels.getAddress(getHandle(reference));
-            visitor.onLevel(startCount, Level.getPrice(level), Level.getQuantity(level), Level.getOrderCount(level));
-            return startCount + 1;
-        }
-        long node = getNode(reference);
-        int count = startCount;
-        for (int digits = getDigits(node); digits != 0 && count < maxLevelCount; digits &= digits - 1) {
-            count = visitLevels(getFirstChild(node, digits), count, maxLevelCount, visitor);
-        }
-        return count;
-    }
-
-    private int addLevel(long slot, int price) {
+    private long addLevel(long slot, int key) {
         int handle = levels.allocate();
-        Level.initialize(levels.getAddress(handle), price);
-        setReference(slot, handle << HEIGHT_BITS);
-        return handle;
+        long level = levels.getAddress(handle);
+        Level.initialize(level, key);
+        UnsafeApi.putInt(slot, handle << HEIGHT_BITS);
+        return level;
     }
 
     /**
@@ -182,32 +173,23 @@ final class PriceTrie {
         UnsafeApi.putInt(node + KEY_OFFSET, key);
         UnsafeApi.putInt(node + DIGITS_OFFSET, (1 << digit) | (1 << siblingDigit));
         UnsafeApi.putInt(getSlot(node, siblingDigit), sibling);
-        setReference(slot, (handle << HEIGHT_BITS) | height);
+        UnsafeApi.putInt(slot, (handle << HEIGHT_BITS) | height);
         return getSlot(node, digit);
     }
 
-    private void setReference(long slot, int reference) {
-        if (slot == ROOT_SLOT) {
-            root = reference;
-        } else {
-            UnsafeApi.putInt(slot, reference);
-        }
+    long getLeaf(int reference) {
+        return levels.getAddress(getHandle(reference));
     }
 
-    int getRoot() {
-        return root;
+    long getChildSlot(int reference, int key) {
+        return getSlot(getNode(reference), getDigit(key, getHeight(reference)));
     }
 
-    int toKey(int price) {
-        int centTick = Prices.UNITS_PER_DOLLAR + (price - Prices.UNITS_PER_DOLLAR) / Prices.UNITS_PER_CENT;
-        return Math.min(price, centTick) ^ keyInversion;
-    }
-
-    private long getNode(int reference) {
+    long getNode(int reference) {
         return nodes.getAddress(getHandle(reference));
     }
 
-    static int getHandle(int reference) {
+    private static int getHandle(int reference) {
         return reference >>> HEIGHT_BITS;
     }
 
@@ -215,7 +197,7 @@ final class PriceTrie {
         return reference & MAX_HEIGHT;
     }
 
-    static int getDigit(int key, int height) {
+    private static int getDigit(int key, int height) {
         return (key >>> ((height - 1) * DIGIT_BITS)) & DIGIT_MASK;
     }
 
@@ -223,11 +205,13 @@ final class PriceTrie {
         return UnsafeApi.getInt(node + DIGITS_OFFSET);
     }
 
-    static int findChild(long node, int digit) {
+    int findChild(int reference, int key) {
+        long node = getNode(reference);
+        int digit = getDigit(key, getHeight(reference));
         return (getDigits(node) & (1 << digit)) == 0 ? NULL : UnsafeApi.getInt(getSlot(node, digit));
     }
 
-    static long getSlot(long node, int digit) {
+    private static long getSlot(long node, int digit) {
         return node + CHILDREN_OFFSET + (long) digit * Integer.BYTES;
     }
 

@@ -76,24 +76,24 @@ final class ReportWriter {
         reportCount = 0;
     }
 
-    void reportAccepted(Session session, OrderBook book, long order, int price) {
+    void reportAccepted(Session session, long book, long order, int price) {
         encodeEvent(startReport(ReportType.ACCEPTED, session), book, order, Order.getOpenQuantity(order), price);
     }
 
-    void reportReplaced(Session session, OrderBook book, long order, int quantity, int price, long previousOrderId) {
+    void reportReplaced(Session session, long book, long order, int quantity, int price, long previousOrderId) {
         long block = startReport(ReportType.REPLACED, session);
         encodeEvent(block, book, order, quantity, price);
         putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), previousOrderId);
     }
 
-    void reportCanceled(Session session, OrderBook book, long order, int quantity, int price, Reason reason) {
+    void reportCanceled(Session session, long book, long order, int quantity, int price, Reason reason) {
         long block = startReport(ReportType.CANCELED, session);
         encodeEvent(block, book, order, quantity, price);
         putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
     }
 
     void reportFilled(
-            Session session, OrderBook book, long order, int quantity, int price, long matchId, Liquidity liquidity) {
+            Session session, long book, long order, int quantity, int price, long matchId, Liquidity liquidity) {
         long block = startReport(ReportType.FILLED, session);
         encodeEvent(block, book, order, quantity, price);
         putLong(block + ReportEncoder.matchIdEncodingOffset(), matchId);
@@ -143,16 +143,17 @@ final class ReportWriter {
         return (reportIndex + 1) * SLOT_LENGTH - ReportEncoder.BLOCK_LENGTH;
     }
 
-    private void encodeEvent(long block, OrderBook book, long order, int quantity, int price) {
+    private void encodeEvent(long block, long book, long order, int quantity, int price) {
         encodeOrder(
                 block,
-                book.getSymbol(),
+                Book.getSymbol(book),
                 Order.getOrderId(order),
                 Order.getFirstOrderId(order),
                 Order.getSide(order),
                 quantity,
                 price);
-        encodeOutcome(block, book.getSymbolSequence(), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
+        encodeOutcome(
+                block, Book.getSymbolSequence(book), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
     }
 
     private void encodeOrder(

@@ -9,7 +9,6 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An {@code OrderInput} decoded into fields, which are cheaper than the flyweight to read repeatedly. The enumerations
@@ -42,9 +41,17 @@ final class Request {
     short orderType;
     short timeInForce;
 
-    /** The book of {@link #symbol}, which the queue looks up. */
-    @Nullable
-    OrderBook book;
+    /** The listing index of {@link #symbol}, which the queue looks up. */
+    int listingIndex;
+
+    boolean isListed() {
+        return listingIndex != BookTable.NOT_LISTED;
+    }
+
+    /** Returns the highest key of {@code oppositeSide} at which this enter may trade. */
+    int getLimitKey(long oppositeSide) {
+        return orderType == LIMIT ? BookSide.toKey(oppositeSide, price) : PriceTrie.MAX_KEY;
+    }
 
     /** Reads at the offsets that SBE generates, with one bounds check for the block instead of one for each field. */
     void decode(OrderInputDecoder input) {

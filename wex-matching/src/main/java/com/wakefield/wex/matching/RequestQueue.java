@@ -39,7 +39,7 @@ final class RequestQueue {
     void flush() {
         // A loop of its own lets the cache misses of these lookups overlap.
         for (int index = 0; index < requestCount; index++) {
-            requests[index].book = state.findBook(requests[index].symbol);
+            requests[index].listingIndex = state.bookTable.findListingIndex(requests[index].symbol);
         }
         prefetcher.prefetchRequests(requests, requestCount);
         for (int index = 0; index < requestCount; index++) {
@@ -59,17 +59,16 @@ final class RequestQueue {
             reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
             return;
         }
-        OrderBook book = request.book;
-        if (request.action == Request.MASS_CANCEL && (book != null || request.symbol == Symbols.ALL)) {
-            massCanceler.startMassCancel(session, book, request);
-        } else if (book == null) {
+        if (request.action == Request.MASS_CANCEL && (request.isListed() || request.symbol == Symbols.ALL)) {
+            massCanceler.startMassCancel(session, request);
+        } else if (!request.isListed()) {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         } else if (request.action == Request.CANCEL) {
-            matcher.cancelOrder(session, book, request);
+            matcher.cancelOrder(session, request);
         } else if (request.action == Request.ENTER) {
-            matcher.enterOrder(session, book, request);
+            matcher.enterOrder(session, request);
         } else if (request.action == Request.REPLACE) {
-            matcher.replaceOrder(session, book, request);
+            matcher.replaceOrder(session, request);
         } else {
             throw new ProtocolException("undefined action " + request.action);
         }

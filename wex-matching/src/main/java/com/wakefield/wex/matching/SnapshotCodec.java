@@ -23,6 +23,9 @@ final class SnapshotCodec {
     /** Written instead of a session after the last order reference. */
     private static final int END_OF_QUEUES = 0;
 
+    /** The price of an order that has been read but not yet queued. */
+    private static final int UNQUEUED_PRICE = 0;
+
     private final MarketState state;
 
     SnapshotCodec(MarketState state) {
@@ -125,18 +128,18 @@ final class SnapshotCodec {
         Order.setExchangeOrderId(order, input.readLong());
         Order.setOpenQuantity(order, input.readInt());
         Order.setFilledQuantity(order, input.readInt());
-        Order.setLevelHandle(order, NULL);
+        Order.setPrice(order, UNQUEUED_PRICE);
         state.registerOrder(session, handle, order);
     }
 
     private void writeQueues(DataOutput output) throws IOException {
         for (OrderBook book : state.books) {
             for (Side side : SIDES) {
-                BookSide bookSide = book.getSide(side.value());
-                bookSide.forEachOrder(order -> {
+                long bookSide = Book.getSide(state.bookTable.getAddress(book.getListingIndex()), side.value());
+                state.levels.forEachOrder(bookSide, order -> {
                     output.writeShort(Order.getSession(order));
                     output.writeLong(Order.getFirstOrderId(order));
-                    output.writeInt(bookSide.getPrice(order));
+                    output.writeInt(Order.getPrice(order));
                 });
             }
         }
@@ -149,11 +152,11 @@ final class SnapshotCodec {
             long firstOrderId = input.readLong();
             int handle = state.orderIndex.find(session, firstOrderId);
             long order = state.orders.getAddress(handle);
-            if (handle == NULL || Order.getLevelHandle(order) != NULL) {
+            if (handle == NULL || Order.getPrice(order) != UNQUEUED_PRICE) {
                 throw new IOException(
                         "snapshot queues unknown or repeated order " + firstOrderId + " of session " + session);
             }
-            state.getBookSide(order).add(handle, order, readPrice(input));
+            state.levels.addOrder(state.getBookSide(order), handle, order, readPrice(input));
             queuedCount++;
         }
         if (queuedCount != state.orderIndex.getOrderCount()) {

@@ -1,0 +1,97 @@
+package com.wakefield.wex.matching;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * A circular array of the {@link Level} records of consecutive keys. A level's address follows from its key without a
+ * search, and an empty level is all zeros, so it needs no allocation. A bit set of the occupied levels precedes the
+ * array. {@code window} is the address of this header:
+ *
+ * <pre>
+ * offset  size  field
+ *      0     2  capacity in levels: a power of two, or 0 before the array is allocated
+ *      2     8  address of the array
+ *     10     4  first key
+ * </pre>
+ */
+final class LevelWindow {
+    static final int MIN_CAPACITY = 128;
+    static final int MAX_CAPACITY = 1024;
+
+    /** {@link Level#BYTES} rounded up, so that no level spans two cache lines. */
+    static final long SLOT_BYTES = 32;
+
+    private static final int BIT_SET_BYTES = MAX_CAPACITY / Byte.SIZE;
+    private static final int WORD_SHIFT = 6;
+    private static final int CAPACITY_OFFSET = 0;
+    private static final int ARRAY_OFFSET = 2;
+    private static final int START_KEY_OFFSET = 10;
+
+    private LevelWindow() {}
+
+    static void allocateArray(long window, NativeMemory memory, int capacity) {
+        long lengthBytes = BIT_SET_BYTES + capacity * SLOT_BYTES;
+        long block = memory.allocate(lengthBytes);
+        UnsafeApi.setMemory(block, lengthBytes, (byte) 0);
+        UnsafeApi.putChar(window + CAPACITY_OFFSET, (char) capacity);
+        UnsafeApi.putLong(window + ARRAY_OFFSET, block + BIT_SET_BYTES);
+    }
+
+    static int getCapacity(long window) {
+        return UnsafeApi.getChar(window + CAPACITY_OFFSET);
+    }
+
+    static int getStartKey(long window) {
+        return UnsafeApi.getInt(window + START_KEY_OFFSET);
+    }
+
+    static void setStartKey(long window, int key) {
+        UnsafeApi.putInt(window + START_KEY_OFFSET, key);
+    }
+
+    static boolean coversKey(long window, int key) {
+        return Integer.toUnsignedLong(key - getStartKey(window)) < getCapacity(window);
+    }
+
+    static long getLevel(long window, int key) {
+        return getArray(window) + getIndex(window, key) * SLOT_BYTES;
+    }
+
+    /** Returns the address of the word of the bit set that holds {@code key}. */
+    static long getBitSetWord(long window, int key) {
+        return getArray(window) - BIT_SET_BYTES + (getIndex(window, key) >>> WORD_SHIFT) * Long.BYTES;
+    }
+
+    static void markOccupied(long window, int key) {
+        long word = getBitSetWord(window, key);
+        UnsafeApi.putLong(word, UnsafeApi.getLong(word) | (1L << key));
+    }
+
+    /** Marks the level as empty if {@code orderCount} is 0, without an unpredictable branch. */
+    static void updateOccupancy(long window, int key, int orderCount) {
+        long word = getBitSetWord(window, key);
+        long emptyBit = (orderCount - 1L) >>> (Long.SIZE - 1);
+        UnsafeApi.putLong(word, UnsafeApi.getLong(word) & ~(emptyBit << key));
+    }
+
+    /** Returns the lowest occupied key that is at least {@code minKey}, or {@link BookSide#NO_KEY}. */
+    static int findCeilingKey(long window, int minKey) {
+        int endKey = getStartKey(window) + getCapacity(window);
+        for (int key = Math.max(minKey, getStartKey(window)); key < endKey; key = (key | (Long.SIZE - 1)) + 1) {
+            long bits = UnsafeApi.getLong(getBitSetWord(window, key)) >>> key;
+            if (bits != 0) {
+                int occupiedKey = key + Long.numberOfTrailingZeros(bits);
+                return occupiedKey < endKey ? occupiedKey : BookSide.NO_KEY;
+            }
+        }
+        return BookSide.NO_KEY;
+    }
+
+    private static long getArray(long window) {
+        return UnsafeApi.getLong(window + ARRAY_OFFSET);
+    }
+
+    private static long getIndex(long window, int key) {
+        return key & (getCapacity(window) - 1L);
+    }
+}
