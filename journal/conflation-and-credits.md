@@ -32,12 +32,12 @@ pinned to one core:
 | Confirm over 20 more loop iterations | 0 | 0 | 1.4 s |
 
 Lowering the largest window from 1 MiB to 256 KiB, so that an overloaded relay would decode fewer superseded books, showed no gain (last
-row below) and was reverted.
+two rows below) and was reverted.
 
 ## Measurements
 
-Single runs on 32 cores that other jobs kept at a load average of 17 to 44. They show behavior under CPU starvation, not capacity. In the
-three that were checked, no subscriber saw a book that did not exist, and the one-second catch-up was violated.
+Single runs on 32 cores that other jobs kept at a load average of 17 to 44. In the
+four that were checked, no subscriber saw a book that did not exist, and the one-second catch-up was violated.
 
 | Subscribers (per edge relay) | Peak rate | Relay CPU | Relay memory | Staleness p50 / p99 | Catch-up |
 |---|---|---|---|---|---|
@@ -45,6 +45,10 @@ three that were checked, no subscriber saw a book that did not exist, and the on
 | 10,000 (5,000), 5 ms link | 600k/s | 98% | 338 to 339 MiB | 758 / 1,644 ms | 1,222 ms |
 | 50,000 (5,000) | 600k/s | 99% | 329 to 331 MiB | 895 / 6,435 ms | 3,764 ms |
 | 5,000 (5,000), 256 KiB window | 1.5M/s | 115% | 394 to 398 MiB | 957 / 2,152 ms | 2,161 ms |
+| 5,000 (5,000), load average 7 at the start | 1.5M/s | 115% | 375 to 340 MiB | 790 / 1,837 ms | 2,579 ms |
+
+The first guess was that the busy machine explained these. The last row shows that it does not: one relay cannot yet serve 5,000 subscribers
+at the full surge. `benchmarks/itch` gave no figure at that rate in two runs, because the publisher closed the readers' connections.
 
 With 5,000 subscribers, half of an edge relay's samples are in `write`. With 1,250, system calls take a third, and most of the rest goes to
 upstream updates: a quiet symbol arrives up to 100 times a second although its one or two subscribers need 10 or 20. The next step is to
