@@ -35,6 +35,10 @@ final class Level {
         initialize(source, getKey(source));
     }
 
+    static void visitLevel(long level, int levelIndex, int price, OrderBook.LevelVisitor visitor) {
+        visitor.onLevel(levelIndex, price, getQuantity(level), getOrderCount(level));
+    }
+
     static long getQuantity(long level) {
         return UnsafeApi.getLong(level + QUANTITY_OFFSET);
     }

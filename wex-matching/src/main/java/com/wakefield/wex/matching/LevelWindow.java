@@ -45,6 +45,11 @@ final class LevelWindow {
         return UnsafeApi.getInt(window + START_KEY_OFFSET);
     }
 
+    /** Returns the first key after the window. */
+    static int getEndKey(long window) {
+        return getStartKey(window) + getCapacity(window);
+    }
+
     static void setStartKey(long window, int key) {
         UnsafeApi.putInt(window + START_KEY_OFFSET, key);
     }
@@ -76,7 +81,7 @@ final class LevelWindow {
 
     /** Returns the lowest occupied key that is at least {@code minKey}, or {@link BookSide#NO_KEY}. */
     static int findCeilingKey(long window, int minKey) {
-        int endKey = getStartKey(window) + getCapacity(window);
+        int endKey = getEndKey(window);
         for (int key = Math.max(minKey, getStartKey(window)); key < endKey; key = (key | (Long.SIZE - 1)) + 1) {
             long bits = UnsafeApi.getLong(getBitSetWord(window, key)) >>> key;
             if (bits != 0) {

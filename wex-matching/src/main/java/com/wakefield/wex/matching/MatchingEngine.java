@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.Collections;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,14 +41,11 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private final StartDayInputDecoder startDayInput = new StartDayInputDecoder();
     private final ListSymbolInputDecoder listSymbolInput = new ListSymbolInputDecoder();
     private final LoginInputDecoder loginInput = new LoginInputDecoder();
-    private final OrderInputDecoder orderInput = new OrderInputDecoder();
     private final Frame entryInput = new Frame();
-    private final InputHandler entryInputHandler = this::onEntryInput;
     private final ReportWriter reports;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
     private final RequestQueue requests;
-    private InputHandler controlInputListener = (timestampNs, input) -> {};
     private boolean isClosed;
 
     public MatchingEngine(ReportListener listener) {
@@ -80,9 +78,16 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
      */
     public void onEntry(LogRecord entry, InputHandler controlInputListener) {
         checkOpen();
-        this.controlInputListener = controlInputListener;
         reports.setTimestampNs(entry.getTimestampNs());
-        entry.forEachInput(entryInput, entryInputHandler);
+        // LogRecord.forEachInput has many callers, so the JIT compiler would not inline its handler.
+        DirectBuffer buffer = entry.getBuffer();
+        int endOffset = entry.getPayloadOffset() + entry.getPayloadLength();
+        for (int offset = entry.getPayloadOffset(); offset < endOffset; offset += entryInput.getLength()) {
+            queueOrApplyInput(entryInput.wrap(buffer, offset));
+            if (entryInput.getType() != OrderInputDecoder.TEMPLATE_ID) {
+                controlInputListener.onInput(entry.getTimestampNs(), entryInput);
+            }
+        }
         requests.flush();
     }
 
@@ -187,16 +192,9 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         state.close();
     }
 
-    private void onEntryInput(long timestampNs, Frame input) {
-        queueOrApplyInput(input);
-        if (input.getType() != OrderInputDecoder.TEMPLATE_ID) {
-            controlInputListener.onInput(timestampNs, input);
-        }
-    }
-
     private void queueOrApplyInput(Frame input) {
         if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
-            requests.add(input.decode(orderInput));
+            requests.add(input);
         } else if (input.getType() != LinkProgressInputDecoder.TEMPLATE_ID) {
             requests.flush();
             onControlInput(input);

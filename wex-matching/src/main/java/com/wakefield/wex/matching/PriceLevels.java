@@ -94,13 +94,11 @@ final class PriceLevels {
 
     int forEachLevel(long side, int maxLevelCount, OrderBook.LevelVisitor visitor) {
         int count = 0;
-        for (int key = BookSide.getBestKey(side);
-                key != NO_KEY && count < maxLevelCount;
-                key = findNextKey(side, key)) {
-            long level = getLevel(side, key);
-            visitor.onLevel(count++, BookSide.toPrice(side, key), Level.getQuantity(level), Level.getOrderCount(level));
+        int endKey = LevelWindow.getEndKey(BookSide.getWindow(side));
+        for (int key = BookSide.getBestKey(side); key < endKey && count < maxLevelCount; key = findNextKey(side, key)) {
+            Level.visitLevel(getLevel(side, key), count++, BookSide.toPrice(side, key), visitor);
         }
-        return count;
+        return count < maxLevelCount ? trie.forEachLevel(side, endKey, count, maxLevelCount, visitor) : count;
     }
 
     /** Passes the address of each order to {@code consumer}, in priority order. */

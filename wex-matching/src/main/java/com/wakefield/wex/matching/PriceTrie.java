@@ -152,6 +152,31 @@ final class PriceTrie {
         return count;
     }
 
+    /**
+     * Visits the levels from {@code minKey} in one walk, numbering them from {@code startCount}. Returns the new count.
+     */
+    int forEachLevel(long side, int minKey, int startCount, int maxLevelCount, OrderBook.LevelVisitor visitor) {
+        int root = UnsafeApi.getInt(BookSide.getRootSlot(side));
+        return root == NULL ? startCount : visitLevels(root, side, minKey, startCount, maxLevelCount, visitor);
+    }
+
+    private int visitLevels(
+            int reference, long side, int minKey, int startCount, int maxLevelCount, OrderBook.LevelVisitor visitor) {
+        int count = startCount;
+        if (getHeight(reference) == 0) {
+            long level = getLeaf(reference);
+            if (Level.getKey(level) >= minKey) {
+                Level.visitLevel(level, count++, BookSide.toPrice(side, Level.getKey(level)), visitor);
+            }
+            return count;
+        }
+        long node = getNode(reference);
+        for (int digits = getDigits(node); digits != 0 && count < maxLevelCount; digits &= digits - 1) {
+            count = visitLevels(getFirstChild(node, digits), side, minKey, count, maxLevelCount, visitor);
+        }
+        return count;
+    }
+
     private long addLevel(long slot, int key) {
         int handle = levels.allocate();
         long level = levels.getAddress(handle);

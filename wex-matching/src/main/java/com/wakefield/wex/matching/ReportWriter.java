@@ -8,7 +8,6 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
-import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -26,10 +25,7 @@ final class ReportWriter {
     private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH;
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
-    /** Each frame ends at the end of its slot, which aligns its block. */
-    private static final int SLOT_LENGTH = BitUtil.align(FRAME_LENGTH, Long.BYTES);
-
-    private final byte[] frames = new byte[BATCH_CAPACITY * SLOT_LENGTH];
+    private final byte[] frames = new byte[BATCH_CAPACITY * FRAME_LENGTH];
     private final UnsafeBuffer buffer = new UnsafeBuffer(frames);
     private final int[] sessionIds = new int[BATCH_CAPACITY];
     private final ReportDecoder[] decoders = new ReportDecoder[BATCH_CAPACITY];
@@ -69,7 +65,7 @@ final class ReportWriter {
 
     /** Passes the encoded reports to the listener. */
     void flush() {
-        listener.prefetchSessions(sessionIds, reportCount);
+        listener.onBatchStart(frames, sessionIds, reportCount);
         for (int index = 0; index < reportCount; index++) {
             listener.onReport(decoders[index]);
         }
@@ -140,7 +136,7 @@ final class ReportWriter {
     }
 
     private static int getBlockOffset(int reportIndex) {
-        return (reportIndex + 1) * SLOT_LENGTH - ReportEncoder.BLOCK_LENGTH;
+        return reportIndex * FRAME_LENGTH + Frame.HEADER_LENGTH;
     }
 
     private void encodeEvent(long block, long book, long order, int quantity, int price) {

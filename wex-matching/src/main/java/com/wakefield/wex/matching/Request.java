@@ -1,5 +1,7 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -25,6 +27,8 @@ final class Request {
     static final short MARKET = OrderType.MARKET.value();
     static final short DAY = TimeInForce.DAY.value();
     static final short FOK = TimeInForce.FOK.value();
+
+    private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputDecoder.BLOCK_LENGTH;
 
     int session;
     int loginNumber;
@@ -54,11 +58,15 @@ final class Request {
     }
 
     /** Reads at the offsets that SBE generates, with one bounds check for the block instead of one for each field. */
-    void decode(OrderInputDecoder input) {
-        DirectBuffer buffer = input.buffer();
-        buffer.boundsCheck(input.offset(), OrderInputDecoder.BLOCK_LENGTH);
+    void decode(Frame input) {
+        if (input.getLength() < FRAME_LENGTH) {
+            throw new ProtocolException(
+                    "OrderInput has length " + input.getLength() + ", expected at least " + FRAME_LENGTH);
+        }
+        DirectBuffer buffer = input.getBuffer();
+        buffer.boundsCheck(input.getOffset(), FRAME_LENGTH);
         byte[] array = buffer.byteArray();
-        long block = buffer.addressOffset() + input.offset();
+        long block = buffer.addressOffset() + input.getOffset() + Frame.HEADER_LENGTH;
         session = UnsafeApi.getInt(array, block + OrderInputDecoder.sessionEncodingOffset());
         loginNumber = UnsafeApi.getInt(array, block + OrderInputDecoder.loginNumberEncodingOffset());
         queuedUs = UnsafeApi.getChar(array, block + OrderInputDecoder.queuedUsEncodingOffset());

@@ -1,8 +1,8 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ final class RequestQueue {
         Arrays.setAll(requests, index -> new Request());
     }
 
-    void add(OrderInputDecoder input) {
+    void add(Frame input) {
         requests[requestCount++].decode(input);
         if (requestCount == CAPACITY) {
             flush();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
 final class PartitionState implements StateMachine {
-    private static final int SNAPSHOT_VERSION = 1;
+    private static final int SNAPSHOT_VERSION = 2;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -37,6 +37,7 @@ final class PartitionState implements StateMachine {
     }
 
     private final MatchingEngine engine = new MatchingEngine(new ReportRecorder());
+    private final OpenBlocks openBlocks = new OpenBlocks();
     private final SessionTable<SessionReports> reportsBySession = new SessionTable<>(SessionReports::new);
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
     private final InputHandler controlInputHandler = this::onControlInput;
@@ -57,6 +58,10 @@ final class PartitionState implements StateMachine {
 
     SessionReports getReports(int session) {
         return reportsBySession.get(session);
+    }
+
+    ReportBlock copyOpenBlock(int session) {
+        return openBlocks.copyBlock(session);
     }
 
     /** Returns the sequence number of the last applied input of a gateway link, or 0. */
@@ -98,6 +103,7 @@ final class PartitionState implements StateMachine {
             snapshot.writeInt(session);
             getReports(session).writeTo(snapshot);
         }
+        openBlocks.writeTo(snapshot);
         engine.writeSnapshot(snapshot);
     }
 
@@ -111,6 +117,7 @@ final class PartitionState implements StateMachine {
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
             getReports(snapshot.readInt()).readFrom(snapshot);
         }
+        openBlocks.readFrom(snapshot);
         engine.readSnapshot(snapshot);
     }
 
@@ -133,18 +140,24 @@ final class PartitionState implements StateMachine {
         private long loadedSum;
 
         @Override
-        public void prefetchSessions(int[] sessions, int count) {
+        public void onBatchStart(byte[] frames, int[] sessions, int reportCount) {
+            entryCrc.update(frames, 0, reportCount * (Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH));
             long sum = 0;
-            for (int index = 0; index < count; index++) {
-                sum += getReports(sessions[index]).loadCacheLines();
+            for (int index = 0; index < reportCount; index++) {
+                sum += openBlocks.prefetchState(sessions[index]);
+            }
+            for (int index = 0; index < reportCount; index++) {
+                sum += openBlocks.prefetchEnd(sessions[index]);
             }
             loadedSum += sum;
         }
 
         @Override
         public void onReport(ReportDecoder report) {
-            getReports(report.session()).add(report, requireNonNull(output));
-            entryCrc.update(report.buffer().byteArray(), report.offset(), ReportDecoder.BLOCK_LENGTH);
+            int session = report.session();
+            if (openBlocks.addReport(session, report)) {
+                getReports(session).addSealedBlock(openBlocks.sealBlock(session, requireNonNull(output)));
+            }
             if (listener != null) {
                 listener.onReport(report);
             }

@@ -134,7 +134,7 @@ final class ReportSender {
         range.getBlocks().forEach(block -> block.decode(codec, sender));
         SessionReports reports = replica.getStateMachine().getReports(request.session());
         if (range.getEndIndex() == reports.getSealedBlockCount()) {
-            reports.getOpenBlock().decode(codec, sender);
+            replica.getStateMachine().copyOpenBlock(request.session()).decode(codec, sender);
         }
         sendStatus(request.session(), true);
     }

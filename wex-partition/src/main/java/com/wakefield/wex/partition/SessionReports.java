@@ -1,8 +1,5 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.DeltaCodec;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,38 +7,23 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * The index of one session's reports. Full blocks are in the output log, each linked to its predecessor. Memory holds
- * the open block and the position of every {@link #BLOCKS_PER_GROUP}th block, so a replay reads only the session's own
- * data.
+ * the position of every {@link #BLOCKS_PER_GROUP}th block, so a replay reads only the session's own data.
  */
 final class SessionReports {
     private static final int BLOCKS_PER_GROUP = 32;
 
-    private final DeltaCodec codec = ReportBlock.createCodec();
-    private final ReportBlock openBlock = new ReportBlock();
     private final LongArrayList groupEndPositions = new LongArrayList();
-    private long reportCount;
+    private long sealedBlockCount;
+    private long lastBlockPosition;
 
     long getSealedBlockCount() {
-        return reportCount / ReportBlock.CAPACITY;
+        return sealedBlockCount;
     }
 
-    ReportBlock getOpenBlock() {
-        return openBlock;
-    }
-
-    /** Reads the memory that the next {@link #add} needs, and returns a meaningless value. */
-    long loadCacheLines() {
-        return codec.loadCacheLines() + openBlock.loadCacheLines();
-    }
-
-    void add(ReportDecoder report, OutputAppender output) {
-        openBlock.add(report, codec);
-        if (++reportCount % ReportBlock.CAPACITY == 0) {
-            long position = openBlock.seal(output);
-            codec.reset();
-            if (getSealedBlockCount() % BLOCKS_PER_GROUP == 0) {
-                groupEndPositions.addLong(position);
-            }
+    void addSealedBlock(long position) {
+        lastBlockPosition = position;
+        if (++sealedBlockCount % BLOCKS_PER_GROUP == 0) {
+            groupEndPositions.addLong(position);
         }
     }
 
@@ -53,23 +35,22 @@ final class SessionReports {
             return new BlockRange(
                     firstBlockIndex, (groupIndex + 1L) * BLOCKS_PER_GROUP, groupEndPositions.getLong(groupIndex));
         }
-        return new BlockRange(firstBlockIndex, getSealedBlockCount(), openBlock.getPreviousPosition());
+        return new BlockRange(firstBlockIndex, getSealedBlockCount(), lastBlockPosition);
     }
 
     void writeTo(DataOutput output) throws IOException {
-        output.writeLong(reportCount);
+        output.writeLong(sealedBlockCount);
         for (int index = 0; index < groupEndPositions.size(); index++) {
             output.writeLong(groupEndPositions.getLong(index));
         }
-        openBlock.writeTo(output);
+        output.writeLong(lastBlockPosition);
     }
 
     void readFrom(DataInput input) throws IOException {
-        reportCount = input.readLong();
+        sealedBlockCount = input.readLong();
         while (groupEndPositions.size() < getSealedBlockCount() / BLOCKS_PER_GROUP) {
             groupEndPositions.addLong(input.readLong());
         }
-        openBlock.readFrom(input);
-        openBlock.decode(codec, report -> {});
+        lastBlockPosition = input.readLong();
     }
 }

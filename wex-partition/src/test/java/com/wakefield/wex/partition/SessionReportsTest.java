@@ -21,6 +21,7 @@ class SessionReportsTest {
     private static final int REPORT_COUNT = 70 * ReportBlock.CAPACITY;
 
     private final List<LogRecord> records = new ArrayList<>();
+    private final OpenBlocks openBlocks = new OpenBlocks();
     private final ReportEncoder encoder = new ReportEncoder();
     private final ReportDecoder report =
             new Frame().wrap(Frame.allocate(encoder), 0).decode(new ReportDecoder());
@@ -33,7 +34,9 @@ class SessionReportsTest {
         for (int sequence = 1; sequence <= REPORT_COUNT; sequence++) {
             for (int index = 0; index < sessions.size(); index++) {
                 encoder.session(index + 1).reportSequence(sequence);
-                sessions.get(index).add(report, this::appendRecord);
+                if (openBlocks.addReport(index + 1, report)) {
+                    sessions.get(index).addSealedBlock(openBlocks.sealBlock(index + 1, this::appendRecord));
+                }
             }
         }
 

@@ -8,6 +8,9 @@ public interface ReportListener {
     /** Handles one report. {@code report} is valid only during the call, and its frame header precedes it. */
     void onReport(ReportDecoder report);
 
-    /** Optionally announces the sessions of the next {@code count} reports, so that their cache misses can overlap. */
-    default void prefetchSessions(int[] sessions, int count) {}
+    /**
+     * Optionally announces the next {@code reportCount} reports, so that work on them can be batched. Their frames are
+     * consecutive from the start of {@code frames}, and {@code sessions} has the session of each.
+     */
+    default void onBatchStart(byte[] frames, int[] sessions, int reportCount) {}
 }
