@@ -96,3 +96,51 @@ The list headers cost 8 bytes per trading session and symbol whatever the number
 A step of a million-order mass cancel took 146 us at the median and at most 615 us. A sweep of 5,000 cold levels took 5.1 ms;
 prefetching 32 levels ahead cut that to 2.6 ms. **That still exceeds 1 ms**, from about 2,000 fills up, because an order trades within
 one input. Bounding it needs a rule that continues a sweep in later inputs. A fill-or-kill order likewise reads every level that it needs.
+
+## Second pass: fewer cache lines per message
+
+`PartitionState.apply` became the cluster's bottleneck at about 750 ns a message, with 600 sessions and 2,000 symbols. A message touched
+about 20 cold lines. The goal was 350 ns. The test replays a recorded journal of 2.7 million inputs in entries of 150.
+
+Delivering reports in batches, prefetching book objects and session blocks, one bounds check in `DeltaCodec` and batches of 64 together
+took that replay from about 1,020 to 840 ns. Those four were not timed separately.
+
+Separate processes varied by 40% (380 to 583 ns for one build), so the variants below alternate on one thread, in their own class loaders,
+every 2 MB of journal. Each row adds one change. Median ns per message in two runs, with other benchmarks on the machine:
+
+| Change | Run 1 | Run 2 | Own gain |
+|---|---|---|---|
+| Start | 836 | 776 | |
+| A symbol's state in one native line; near levels in a circular array; prefetching for a marketable order's first fill | 631 | 593 | 205, 183 (not timed apart) |
+| One array per session for the open report block, instead of six objects | 585 | 556 | 46, 37 |
+| Decoding an entry in one loop, without a handler or flyweight | 575 | | 10 |
+| One CRC call per batch of reports | 563 | 536 | 12 |
+| Rejected: batches of 32 / 160 requests instead of 64 | | 557 / 534 | -21 / 2 |
+
+**The goal is missed:** the gain is a third. The best whole replay took 380 ns. The prefetch loads are still the largest part of the profile,
+followed by delta encoding.
+
+The circular array (`LevelWindow`) holds 128 to 1,024 ticks from just above the best price, so a level's address is computed rather than
+searched for. Other levels stay in the trie. An order now stores its price instead of a level handle, so that levels can move. The price of
+that is a trie descent for a cancel outside the window. The bare engine on generated flows that were not used for tuning, alternating:
+
+| Books | Before, ns | After, ns |
+|---|---|---|
+| 1, with 1,000 orders | 175 | 150 |
+| 1, with 2 million over 20,000 ticks a side | 510 | **563** |
+| 2,000, with 2 million | 434 | 291 |
+
+A sweep of 5,000 levels took 3.1 ms (2.6 ms in an earlier sitting). An order costs 76 to 122 bytes, at most one byte more than before.
+
+Rejected by calculation, and not built:
+
+- Hashed levels with a bit set: a bucket, a level and a bit set word are as many lines as an aligned trie.
+- Dense pages of 64 ticks in a small directory: old distant orders would occupy the directory.
+- One list per session: it saves one or two lines, but a mass cancel would have to sort.
+
+A wrong guess: that the guest disables speculative store bypass, which would serialize the delta encoder. A loop with late store addresses
+took 1.14 ns an iteration against 0.99 ns, so it does not.
+
+`benchmarks/matcher -f 1 -wi 2 -w 1 -i 3 -r 1 -p inputsPerEntry=32 -p seed=11`, at load average 12, gave 135 ns against exchange-core's 131
+(0.97x) for 1,000 orders, 572 against 1,118 (1.96x) for one book of 2 million, and 367 against 2,618 (7.1x) for 2,000 books. Three iterations
+give wide intervals. Alternating on one thread, the small book's medians for three seeds were 138 against 186, 150 against 210, 150 against 178 ns.

@@ -1,0 +1,48 @@
+package com.wakefield.wex.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.codec.Side;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The prices travel far enough for the level window to move several times in each direction. */
+class PriceDriftTest extends EngineFixture {
+    private static final int LEVEL_COUNT = 3 * LevelWindow.MAX_CAPACITY;
+
+    @Test
+    void shouldKeepEveryLevelWhileTheBestPriceRisesAndFalls() {
+        for (int tick = 1; tick <= LEVEL_COUNT; tick++) {
+            enterBuy(tick, 1, formatPrice(tick));
+            assertBestBidsDescendFrom(tick);
+        }
+        List<String> expectedLevels = getLevels(Side.BUY);
+        assertThat(expectedLevels).hasSize(LEVEL_COUNT);
+
+        for (int soldCount = 1; soldCount < LEVEL_COUNT; soldCount++) {
+            enterSell(soldCount, 1, formatPrice(1));
+            enterBuy(LEVEL_COUNT + soldCount, 1, formatPrice(1));
+            cancelBuy(LEVEL_COUNT + soldCount, 0);
+            assertBestBidsDescendFrom(LEVEL_COUNT - soldCount);
+            if (soldCount % 100 == 0) {
+                assertThat(getLevels(Side.BUY)).isEqualTo(expectedLevels.subList(soldCount, LEVEL_COUNT));
+            }
+        }
+    }
+
+    private void assertBestBidsDescendFrom(int bestTick) {
+        int maxLevelCount = 10;
+        int levelCount = engine.findBook(ACME)
+                .forEachLevel(
+                        Side.BUY,
+                        maxLevelCount,
+                        (index, price, quantity, orderCount) ->
+                                assertThat(Prices.format(price)).isEqualTo(formatPrice(bestTick - index)));
+        assertThat(levelCount).isEqualTo(Math.min(maxLevelCount, bestTick));
+    }
+
+    private static String formatPrice(int tick) {
+        return Prices.format(Prices.UNITS_PER_DOLLAR + (long) tick * Prices.UNITS_PER_CENT);
+    }
+}
