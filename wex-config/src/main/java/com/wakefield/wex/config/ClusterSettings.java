@@ -17,7 +17,7 @@ public record ClusterSettings(
         int reservedOrders,
         boolean warmUp) {
     public static final ClusterSettings DEFAULTS =
-            new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, 4_000_000, 1_500_000, true);
+            new ClusterSettings(false, ReplyPolicy.ONE_BACKUP, 1L << 30, 4_000_000, 1_500_000, true);
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);

@@ -20,6 +20,10 @@ public record NodeConfig(
         ports = Collections.unmodifiableMap(new TreeMap<>(ports));
     }
 
+    public boolean isOnLoopback() {
+        return host.matches("localhost|127\\..*|::1");
+    }
+
     /** Returns the address at which this node offers {@code service}. */
     public Endpoint getEndpoint(Service service) {
         Integer port = ports.get(service);

@@ -18,8 +18,11 @@ import java.util.stream.Collectors;
  * replays.
  */
 final class ReportSourceSelector {
-    /** How long the source may lag an acknowledgement of the primary. */
-    private static final long MAX_LAG_NS = MILLISECONDS.toNanos(2);
+    /** How long a source that is behind the primary may be silent. */
+    private static final long LAG_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
+
+    /** For how many such intervals a source that makes progress may lag one acknowledgement of the primary. */
+    private static final int MAX_LAG_CHECK_COUNT = 4;
 
     private static final long HEDGE_DURATION_NS = MILLISECONDS.toNanos(100);
 
@@ -31,6 +34,8 @@ final class ReportSourceSelector {
     private int backupPreference;
     private long epoch;
     private long expectedSequence;
+    private long checkedSequence;
+    private int lagCheckCount;
 
     /** Gateways with consecutive {@code gatewayIndex} values prefer different backups. */
     ReportSourceSelector(
@@ -57,18 +62,31 @@ final class ReportSourceSelector {
     void onAck(long linkSequence) {
         if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isOnlySourceBehind(linkSequence)) {
             expectedSequence = linkSequence;
-            lagTimer.schedule(MAX_LAG_NS);
+            lagCheckCount = 0;
+            scheduleLagCheck();
         }
     }
 
+    private void scheduleLagCheck() {
+        checkedSequence = router.getSources().get(0).getAcknowledgedSequence();
+        lagCheckCount++;
+        lagTimer.schedule(LAG_CHECK_INTERVAL_NS);
+    }
+
     private void startHedgeIfBehind() {
-        if (isOnlySourceBehind(expectedSequence)) {
+        if (!isOnlySourceBehind(expectedSequence)) {
+            watchNewestAck();
+        } else if (lagCheckCount == MAX_LAG_CHECK_COUNT || isOnlySourceBehind(checkedSequence + 1)) {
             hedgeTimer.schedule(HEDGE_DURATION_NS);
             select(epoch);
         } else {
-            for (int index = 0; index < replicas.size(); index++) {
-                onAck(replicas.get(index).getAcknowledgedSequence());
-            }
+            scheduleLagCheck();
+        }
+    }
+
+    private void watchNewestAck() {
+        for (int index = 0; index < replicas.size(); index++) {
+            onAck(replicas.get(index).getAcknowledgedSequence());
         }
     }
 
@@ -79,7 +97,7 @@ final class ReportSourceSelector {
             backupPreference++;
         }
         select(epoch);
-        replicas.forEach(replica -> onAck(replica.getAcknowledgedSequence()));
+        watchNewestAck();
     }
 
     private boolean isOnlySourceBehind(long linkSequence) {

@@ -48,7 +48,8 @@ final class Applier<S extends StateMachine> {
 
     /** Applies one batch of the entries up to {@code savedPosition} and returns its length. */
     int applyUpTo(long savedPosition) {
-        return cursor.poll(savedPosition);
+        // A small batch keeps the event loop responsive while it works off a backlog.
+        return cursor.poll(savedPosition, LogRecord.MAX_LENGTH);
     }
 
     /** Returns the state hash after the entry that ends at {@code endPosition}, if it is still remembered. */

@@ -9,7 +9,7 @@ import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
-import com.wakefield.wex.server.warmup.WarmUp;
+import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -66,8 +66,9 @@ public final class NodeServer {
                     .findArchiveDirectory(nodeConfig)
                     .ifPresent(archive -> ArchiveLink.attachArchive(dataDirectory, archive));
         }
-        long spinNs = SpinPolicy.chooseSpinNs(
-                config.nodes(), nodeConfig, Runtime.getRuntime().availableProcessors());
+        CpuPlan cpuPlan = CpuPlan.forHost(
+                config.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
+        long spinNs = nodeConfig.kind().isOnOrderPath() ? cpuPlan.spinNs() : 0;
         LOG.info(
                 "starting {}: pid {}, data directory {}, spin {} ns",
                 name,
@@ -80,16 +81,20 @@ public final class NodeServer {
         HealthServer healthServer = new HealthServer(
                 nodeConfig.getEndpoint(Service.HTTP), monitor::getHealth, () -> LatencyReport.create(loop));
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
-        if (config.settings().warmUp() && spinNs > 0 && nodeConfig.kind().isOnOrderPath()) {
-            WarmUp.run(dataDirectory.resolve("warm-up"), config);
+        if (config.settings().warmUp() && spinNs > 0) {
+            OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config);
         }
         Node node = createNode(loop, new FileSystemDisk(dataDirectory), config);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         System.gc();
+        CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
+        if (spinNs > 0) {
+            affinity.pinCurrentThread();
+        }
         loop.runUntil(() -> stopRequested, spinNs);
 
-        CloseHelper.closeAll(loop, node, healthServer, dataLock, pidFile);
+        CloseHelper.closeAll(loop, node, healthServer, affinity, dataLock, pidFile);
         LOG.info("stopped {}", name);
     }
 

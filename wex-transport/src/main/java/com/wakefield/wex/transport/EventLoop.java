@@ -23,12 +23,6 @@ import java.util.random.RandomGenerator;
 public final class EventLoop implements AutoCloseable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
 
-    /**
-     * Writing to every socket that has output can take a millisecond, during which nothing would be read. The remaining
-     * sockets keep their turn, and collect more output meanwhile. See journal/order-path-latency.md.
-     */
-    private static final int MAX_WRITES_PER_ITERATION = 10;
-
     private final Platform platform;
     private final Clock clock;
     private final Network network;
@@ -198,7 +192,7 @@ public final class EventLoop implements AutoCloseable {
     }
 
     private void flushConnections() {
-        for (int count = 0; count < MAX_WRITES_PER_ITERATION && !unflushedConnections.isEmpty(); count++) {
+        while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().runScheduledFlush();
         }
     }

@@ -28,6 +28,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterConfig config = directory.openDirectory().loadConfig();
+        options.ownsProcess = true;
         try (LoadRun run = LoadRun.start(config, options, spec.commandLine().getErr())) {
             // An interrupted run still leaves histories that can be read.
             Runtime.getRuntime().addShutdownHook(new Thread(run::close));

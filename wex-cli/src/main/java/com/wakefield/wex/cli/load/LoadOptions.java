@@ -16,6 +16,9 @@ public final class LoadOptions {
     private static final int MAX_RATE = 1_000_000_000;
     private static final int MAX_SECONDS = 86_400;
 
+    /** Whether the run may change the CPU affinity of this process, which child processes would inherit. */
+    transient boolean ownsProcess;
+
     @Option(names = "--output", required = true, paramLabel = "O", description = "A directory that holds no run yet.")
     Path output;
 

@@ -118,6 +118,7 @@ public final class LoadRun implements AutoCloseable {
         senders.logIn(sessions, statistics, options.output);
         senders.prepareSources(traffic);
         connectSubscribers();
+        senders.pinThreads();
         // Empties the young generation, so that no collection has to copy the sessions during the run.
         System.gc();
         Duration delay = options.startAt == null ? START_DELAY : Duration.between(Instant.now(), options.startAt);

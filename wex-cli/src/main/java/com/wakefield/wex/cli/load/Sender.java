@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.server.CpuAffinity;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.ArrayList;
@@ -73,6 +74,11 @@ final class Sender implements Runnable {
     /** Creates this sender's source on its thread. Thread-safe. */
     CompletableFuture<RequestSource> createSource(Traffic traffic) {
         return CompletableFuture.supplyAsync(() -> traffic.createSource(sessions), loop::execute);
+    }
+
+    /** Thread-safe. */
+    CompletableFuture<Void> pinThread(CpuAffinity affinity) {
+        return CompletableFuture.runAsync(affinity::pinCurrentThread, loop::execute);
     }
 
     /** Sends the requests of {@code newSource}, whose times are relative to {@code startNs}. Thread-safe. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.server.CpuAffinity;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the sending threads through the stages of a run together. A failure of any of them is thrown to the caller. */
 final class SenderGroup implements AutoCloseable {
@@ -32,6 +35,7 @@ final class SenderGroup implements AutoCloseable {
     private final List<Sender> senders = new ArrayList<>();
     private final List<BackgroundTask> tasks = new ArrayList<>();
     private final List<RequestSource> sources = new ArrayList<>();
+    private @Nullable CpuAffinity affinity;
     private long lastLoginProblemNs;
 
     SenderGroup(ClusterConfig config, SenderSettings settings) {
@@ -67,13 +71,17 @@ final class SenderGroup implements AutoCloseable {
 
     void prepareSources(Traffic traffic) throws InterruptedException {
         for (Sender sender : senders) {
-            CompletableFuture<RequestSource> source = sender.createSource(traffic);
-            while (!source.isDone()) {
-                waitForPollInterval();
-            }
-            sources.add(source.join());
+            sources.add(awaitResult(sender.createSource(traffic)));
         }
         traffic.prepareSources();
+    }
+
+    /** Gives each sending thread its own CPU, and moves all other threads off the cluster's, if the plan says so. */
+    void pinThreads() throws InterruptedException {
+        affinity = CpuAffinity.confineProcess(settings.cpuPlan());
+        for (Sender sender : senders) {
+            awaitResult(sender.pinThread(affinity));
+        }
     }
 
     void startSending(long startNs) {
@@ -108,7 +116,15 @@ final class SenderGroup implements AutoCloseable {
     @Override
     public void close() {
         senders.forEach(Sender::stop);
+        CloseHelper.close(affinity);
         BackgroundTask.awaitAll(tasks);
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> result) throws InterruptedException {
+        while (!result.isDone()) {
+            waitForPollInterval();
+        }
+        return result.join();
     }
 
     private long getIdleSinceNs() {

@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.server.CpuPlan;
 import java.util.List;
 
 /** How the sending threads of this process run. {@link LoadOptions} describes each value. */
-record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int timeoutSeconds) {
+record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int timeoutSeconds, CpuPlan cpuPlan) {
     /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
     static final int REMOTE_WRITE_INTERVAL_US = 250;
 
@@ -17,22 +18,20 @@ record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int ti
     /** Chooses the values that {@code options} leave open, for this machine and its {@code sessions}. */
     static SenderSettings choose(ClusterConfig config, LoadOptions options, List<SessionPlan> sessions) {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        boolean isLocal = config.nodes().stream().allMatch(SenderSettings::isOnLoopback);
+        boolean isLocal = config.nodes().stream().allMatch(NodeConfig::isOnLoopback);
         int gatewayCount = config.getNodes(NodeKind.GATEWAY).size();
         // A sender makes the same system calls as the gateway at the other end, so on one machine they get equal cores.
         int maxThreadCount = isLocal ? Math.min(gatewayCount, coreCount * 3 / 8) : coreCount / 2;
         int neededThreadCount = (int) Math.ceil(SessionPlan.estimateTotalCores(sessions) / TARGET_THREAD_UTILIZATION);
         int defaultThreadCount = options.ordered ? 1 : Math.max(1, Math.min(neededThreadCount, maxThreadCount));
         int threadCount = Math.min(requireNonNullElse(options.threads, defaultThreadCount), sessions.size());
+        CpuPlan cpuPlan =
+                isLocal ? CpuPlan.forHost(config.nodes(), config.nodes().get(0).host(), coreCount) : CpuPlan.SHARED;
         return new SenderSettings(
                 threadCount,
-                requireNonNullElse(
-                        options.spin, isLocal && threadCount + config.nodes().size() < coreCount),
+                requireNonNullElse(options.spin, cpuPlan.dedicatedCpuCount() > 0),
                 requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
-                options.timeoutSeconds);
-    }
-
-    private static boolean isOnLoopback(NodeConfig node) {
-        return node.host().matches("localhost|127\\..*|::1");
+                options.timeoutSeconds,
+                options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
     }
 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.load;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.server.CpuPlan;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ final class WarmUp {
             ClusterConfig config = gateway.createConfig();
             Traffic traffic = new ProfileTraffic(config, options);
             List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
-            SenderSettings oneThread = new SenderSettings(1, spin, 0, options.timeoutSeconds);
+            SenderSettings oneThread = new SenderSettings(1, spin, 0, options.timeoutSeconds, CpuPlan.SHARED);
             try (SenderGroup senders = new SenderGroup(config, oneThread)) {
                 senders.logIn(sessions, new RunStatistics(traffic.getPeak(), 1), directory);
                 senders.prepareSources(traffic);

@@ -51,6 +51,11 @@ public final class LogCursor {
      * @param limitPosition the end of a record; it must not decrease between calls
      */
     public int poll(long limitPosition) {
+        return poll(limitPosition, RecordBuffer.BATCH_LENGTH);
+    }
+
+    /** Like {@link #poll(long)}, but a batch from memory has at most {@code maxCachedLength} bytes. */
+    public int poll(long limitPosition, int maxCachedLength) {
         if (position >= limitPosition || loop.getNowNs() < nextLoadNs) {
             return 0;
         }
@@ -59,7 +64,7 @@ public final class LogCursor {
             loadedLength = 0;
             handler.onRecords(requireNonNull(loaded).getBuffer(), 0, length);
         } else if (log.isCached(position)) {
-            length = log.getCachedBatchLength(position, limitPosition, RecordBuffer.BATCH_LENGTH);
+            length = log.getCachedBatchLength(position, limitPosition, maxCachedLength);
             misaligned = length == 0;
             if (!misaligned) {
                 handler.onRecords(log.getCache().getBuffer(), log.getCacheOffset(position), length);

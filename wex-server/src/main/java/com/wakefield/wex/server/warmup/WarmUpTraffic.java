@@ -27,6 +27,7 @@ final class WarmUpTraffic {
     private static final int RECENT_ORDER_COUNT = 1 << 15;
     private static final int LEVEL_COUNT = 64;
     private static final int OVERLOAD_BURST_SIZE = 10_000;
+    private static final int MAX_UNANSWERED_PER_SESSION = 100;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<TradingSession> sessions = new ArrayList<>();
@@ -46,14 +47,16 @@ final class WarmUpTraffic {
         }
     }
 
-    /** Sends a few requests, and now and then more than the gateway has credit for. */
-    void sendBurst() {
-        if (sessions.get(0).getUnansweredCount() < 100) {
-            int count = random.nextInt(1_000) == 0 ? OVERLOAD_BURST_SIZE : random.nextInt(1 << random.nextInt(8));
-            for (int index = 0; index < count; index++) {
-                sendRequest(random.nextInt(RECENT_ORDER_COUNT));
-            }
+    /** Sends a few requests, and now and then more than the gateway has credit for. Returns how many. */
+    int sendBurst() {
+        if (sessions.get(0).getUnansweredCount() > MAX_UNANSWERED_PER_SESSION) {
+            return 0;
         }
+        int count = random.nextInt(1_000) == 0 ? OVERLOAD_BURST_SIZE : random.nextInt(1 << random.nextInt(8));
+        for (int index = 0; index < count; index++) {
+            sendRequest(random.nextInt(RECENT_ORDER_COUNT));
+        }
+        return count;
     }
 
     private void sendRequest(int orderIndex) {

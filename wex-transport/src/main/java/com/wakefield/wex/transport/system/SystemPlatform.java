@@ -55,6 +55,8 @@ public final class SystemPlatform implements Platform {
             thread.setDaemon(true);
             return thread;
         });
+        // Starts the thread now. Later it would inherit the CPU that the event loop is pinned to.
+        executor.execute(() -> {});
         executors.add(executor);
         return executor;
     }

@@ -36,9 +36,10 @@ import org.agrona.IoUtil;
  * process, on loopback sockets and temporary files, through bursts, overload and failovers. Without it, the first
  * seconds of trading, the first surge and the first failover would each run in the interpreter.
  */
-public final class WarmUp {
-    private static final int ROUND_COUNT = 10;
-    private static final long ROUND_DURATION_NS = MILLISECONDS.toNanos(300);
+public final class OrderPathWarmUp {
+    private static final int ROUND_COUNT = 6;
+    private static final int REQUESTS_PER_ROUND = 50_000;
+    private static final long ROUND_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
     private static final int SYMBOL_COUNT = 200;
     private static final int SESSION_COUNT = 16;
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
@@ -55,7 +56,7 @@ public final class WarmUp {
         }
     }
 
-    private WarmUp(Path directory, ClusterConfig realConfig) {
+    private OrderPathWarmUp(Path directory, ClusterConfig realConfig) {
         RandomGenerator random = new SecureRandom();
         ClusterSettings settings = realConfig.settings();
         this.directory = directory;
@@ -74,13 +75,13 @@ public final class WarmUp {
                 Long.toHexString(random.nextLong()));
     }
 
-    /** Blocks for about three seconds. {@code directory} is created and deleted; log output is discarded meanwhile. */
+    /** Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile. */
     public static void run(Path directory, ClusterConfig realConfig) {
         PrintStream log = System.err;
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         IoUtil.delete(directory.toFile(), false);
         try {
-            new WarmUp(directory, realConfig).runRounds();
+            new OrderPathWarmUp(directory, realConfig).runRounds();
         } finally {
             System.setErr(log);
             IoUtil.delete(directory.toFile(), true);
@@ -94,9 +95,12 @@ public final class WarmUp {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 nodes.replaceAll(
                         running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
-                long endNs = clientLoop.getClock().getMonotonicNs() + ROUND_DURATION_NS;
-                while (clientLoop.getNowNs() < endNs) {
-                    runIteration(clientLoop, traffic);
+                long endNs = clientLoop.getClock().getMonotonicNs() + ROUND_TIMEOUT_NS;
+                int requestCount = 0;
+                while (requestCount < REQUESTS_PER_ROUND && clientLoop.getNowNs() < endNs) {
+                    requestCount += traffic.sendBurst();
+                    clientLoop.runOnce(0);
+                    runNodes();
                 }
             }
         } finally {
@@ -104,9 +108,7 @@ public final class WarmUp {
         }
     }
 
-    private void runIteration(EventLoop clientLoop, WarmUpTraffic traffic) {
-        traffic.sendBurst();
-        clientLoop.runOnce(0);
+    private void runNodes() {
         for (RunningNode running : nodes) {
             running.loop().runOnce(0);
         }

@@ -1,0 +1,124 @@
+package com.wakefield.wex.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a {@link CpuPlan} with Linux's {@code taskset}. The highest of the process's CPUs are dedicated, and the rest
+ * shared. Processes claim dedicated CPUs through lock files, so that no two event loops take the same one. Affinity
+ * only affects latency, so a failure is logged and the process continues without it.
+ */
+public final class CpuAffinity implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CpuAffinity.class);
+    private static final String MASK_FIELD = "Cpus_allowed:";
+
+    private final List<Integer> allCpus;
+    private final List<Integer> dedicatedCpus;
+    private final Map<Integer, FileChannel> locksByCpu = new HashMap<>();
+
+    private CpuAffinity(List<Integer> allCpus, List<Integer> dedicatedCpus) {
+        this.allCpus = allCpus;
+        this.dedicatedCpus = dedicatedCpus;
+    }
+
+    /** Moves every thread of this process to the shared CPUs. Threads that they start later inherit that. */
+    public static CpuAffinity confineProcess(CpuPlan plan) {
+        if (plan.dedicatedCpuCount() > 0) {
+            try {
+                List<Integer> cpus = parseAllowedCpus(Files.readAllLines(Path.of("/proc/self/status")));
+                int sharedCount = cpus.size() - plan.dedicatedCpuCount();
+                runTaskset("-apc", cpus.subList(0, sharedCount), "/proc/self");
+                return new CpuAffinity(cpus, cpus.subList(sharedCount, cpus.size()));
+            } catch (IOException e) {
+                LOG.warn("running without CPU affinity: {}", e.getMessage());
+            }
+        }
+        return new CpuAffinity(List.of(), List.of());
+    }
+
+    /** Gives the calling thread a free dedicated CPU, or all CPUs if other processes have claimed them all. */
+    public synchronized void pinCurrentThread() {
+        if (dedicatedCpus.isEmpty()) {
+            return;
+        }
+        List<Integer> cpus = dedicatedCpus.stream()
+                .filter(this::tryClaim)
+                .findFirst()
+                .map(List::of)
+                .orElse(allCpus);
+        try {
+            runTaskset("-pc", cpus, "/proc/thread-self");
+        } catch (IOException e) {
+            LOG.warn("cannot pin thread {}: {}", Thread.currentThread().getName(), e.getMessage());
+        }
+    }
+
+    /** Releases the claimed CPUs to other processes. */
+    @Override
+    public synchronized void close() {
+        CloseHelper.quietCloseAll(locksByCpu.values());
+    }
+
+    /** Returns the CPUs of the mask in the lines of a process's status file, in ascending order. */
+    static List<Integer> parseAllowedCpus(List<String> statusLines) throws IOException {
+        String line = statusLines.stream()
+                .filter(statusLine -> statusLine.startsWith(MASK_FIELD))
+                .findFirst()
+                .orElseThrow(() -> new IOException("the process status has no " + MASK_FIELD));
+        BigInteger mask =
+                new BigInteger(line.substring(MASK_FIELD.length()).strip().replace(",", ""), 16);
+        return IntStream.range(0, mask.bitLength())
+                .filter(mask::testBit)
+                .boxed()
+                .toList();
+    }
+
+    private boolean tryClaim(int cpu) {
+        // Closing a second channel on a file would release this process's lock on it.
+        if (locksByCpu.containsKey(cpu)) {
+            return false;
+        }
+        Path path = Path.of(
+                System.getProperty("java.io.tmpdir"),
+                "wex-" + System.getProperty("user.name") + "-cpu-" + cpu + ".lock");
+        try {
+            FileChannel channel = FileChannel.open(
+                    path, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+            if (channel.tryLock() != null) {
+                locksByCpu.put(cpu, channel);
+                return true;
+            }
+            channel.close();
+        } catch (IOException e) {
+            LOG.warn("cannot lock {}: {}", path, e.toString());
+        }
+        return false;
+    }
+
+    private static void runTaskset(String flags, List<Integer> cpus, String procLink) throws IOException {
+        String taskId = Files.readSymbolicLink(Path.of(procLink)).getFileName().toString();
+        String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
+        Process process = new ProcessBuilder("taskset", flags, cpuList, taskId)
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(output.lines().reduce("taskset failed", (first, last) -> last));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package com.wakefield.wex.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import java.util.List;
+
+/**
+ * How the nodes of one host use its CPUs. Polling saves the wake-up latency, but on a crowded host it takes the core
+ * from the process whose message the loop is waiting for. See journal/order-path-latency.md.
+ *
+ * @param spinNs how long an idle replica or gateway polls before it blocks
+ * @param dedicatedCpuCount the CPUs that each run one event loop and nothing else; 0 leaves placement to the kernel
+ */
+public record CpuPlan(long spinNs, int dedicatedCpuCount) {
+    /** Neither spins nor pins. */
+    public static final CpuPlan SHARED = new CpuPlan(0, 0);
+
+    /** The system property that overrides the spin time, in microseconds. 0 also turns pinning off. */
+    private static final String SPIN_PROPERTY = "wex.spin.us";
+
+    /** The system property that turns pinning off if it is {@code false}. */
+    private static final String PIN_PROPERTY = "wex.pin";
+
+    private static final long SPIN_US = 500;
+
+    /** For disk threads, the compiler, the kernel's networking and the host's other processes. */
+    private static final int MIN_SHARED_CPU_COUNT = 2;
+
+    /** Plans for the nodes of {@code host}. A cluster on loopback also has a client thread for each gateway. */
+    public static CpuPlan forHost(List<NodeConfig> nodes, String host, int cpuCount) {
+        List<NodeConfig> hostNodes =
+                nodes.stream().filter(node -> node.host().equals(host)).toList();
+        long loopCount =
+                hostNodes.stream().filter(node -> node.kind().isOnOrderPath()).count();
+        long clientCount = hostNodes.stream()
+                .filter(node -> node.kind() == NodeKind.GATEWAY && node.isOnLoopback())
+                .count();
+        long sharedCpuCount = Math.max(MIN_SHARED_CPU_COUNT, hostNodes.size() - loopCount);
+        boolean canDedicate = loopCount + clientCount + sharedCpuCount <= cpuCount;
+        long spinUs = Long.getLong(SPIN_PROPERTY, canDedicate || 2 * loopCount <= cpuCount ? SPIN_US : 0);
+        boolean pins = canDedicate && spinUs > 0 && Boolean.parseBoolean(System.getProperty(PIN_PROPERTY, "true"));
+        return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) (loopCount + clientCount) : 0);
+    }
+}

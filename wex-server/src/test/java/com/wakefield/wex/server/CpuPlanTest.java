@@ -1,0 +1,46 @@
+package com.wakefield.wex.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodePlanner;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CpuPlanTest {
+    private static final String LOOPBACK = "127.0.0.1";
+
+    @Test
+    void shouldDedicateACpuToEachReplicaGatewayAndLocalClientThread() {
+        CpuPlan plan = createPlan(List.of(LOOPBACK), 8);
+
+        assertThat(plan.dedicatedCpuCount()).isEqualTo(3 + 1 + 1);
+        assertThat(plan.spinNs()).isPositive();
+    }
+
+    @Test
+    void shouldNeitherSpinNorPinOnAHostWithoutFreeCpus() {
+        assertThat(createPlan(List.of(LOOPBACK), 2)).isEqualTo(new CpuPlan(0, 0));
+    }
+
+    @Test
+    void shouldSpinWithoutPinningWhenTooFewCpusWouldRemain() {
+        CpuPlan plan = createPlan(List.of("a", "b", "c", "d", "e"), 2);
+
+        assertThat(plan.dedicatedCpuCount()).isZero();
+        assertThat(plan.spinNs()).isPositive();
+    }
+
+    @Test
+    void shouldReadACpuMaskOfSeveralWords() throws IOException {
+        List<String> status = List.of("Name:\tjava", "Cpus_allowed:\t1,0000000d", "Cpus_allowed_list:\t0,2-3,32");
+
+        assertThat(CpuAffinity.parseAllowedCpus(status)).containsExactly(0, 2, 3, 32);
+    }
+
+    private static CpuPlan createPlan(List<String> hosts, int cpuCount) {
+        return CpuPlan.forHost(
+                NodePlanner.planNodes(new NodeCounts(1, 1, 1, List.of(1)), hosts, 7000), hosts.get(0), cpuCount);
+    }
+}
