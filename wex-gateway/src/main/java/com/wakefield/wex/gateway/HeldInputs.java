@@ -1,10 +1,8 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
@@ -21,7 +19,6 @@ final class HeldInputs {
     private static final int INPUT_LENGTH = InputWindow.MAX_INPUT_LENGTH;
     private static final int ARRIVAL_OFFSET = BitUtil.align(INPUT_LENGTH, Long.BYTES);
     static final int SLOT_LENGTH = ARRIVAL_OFFSET + Long.BYTES;
-    private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
 
     private final SlotQueue overdueCancels = new SlotQueue(SLOT_LENGTH, 1, 0);
     private final SlotQueue recentInputs = new SlotQueue(SLOT_LENGTH, 1, 0);
@@ -49,10 +46,10 @@ final class HeldInputs {
         recentInputs.getBuffer().putLong(offset + ARRIVAL_OFFSET, nowNs);
     }
 
-    void expireOrders(long nowNs) {
+    void expireOrders(long nowNs, long maxWaitNs) {
         DirectBuffer buffer = recentInputs.getBuffer();
         while (!recentInputs.isEmpty()
-                && nowNs - buffer.getLong(recentInputs.getHeadOffset() + ARRIVAL_OFFSET) >= MAX_QUEUED_NS) {
+                && nowNs - buffer.getLong(recentInputs.getHeadOffset() + ARRIVAL_OFFSET) >= maxWaitNs) {
             int offset = recentInputs.getHeadOffset();
             if (Requests.isCancel(
                     frame.wrap(buffer, offset).decode(decoder).request().action())) {

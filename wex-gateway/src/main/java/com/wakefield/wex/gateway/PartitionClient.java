@@ -2,10 +2,12 @@ package com.wakefield.wex.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionClient {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionClient.class);
     private static final int INPUTS_PER_TURN = 16;
+    private static final long MAX_WAIT_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
+    private static final long MAX_WAIT_IN_OVERLOAD_NS = MILLISECONDS.toNanos(2);
+    private static final long MAX_BURST_DURATION_NS = MILLISECONDS.toNanos(100);
     private static final long EXPIRY_INTERVAL_NS = MICROSECONDS.toNanos(250);
 
     private final EventLoop loop;
@@ -43,6 +48,7 @@ final class PartitionClient {
     private long epoch;
     private long seenEpoch;
     private long seenPosition;
+    private long creditShortSinceNs = Long.MAX_VALUE;
 
     PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index) {
         this.loop = loop;
@@ -73,6 +79,13 @@ final class PartitionClient {
 
     boolean hasCredit() {
         return primary != null && window.hasCredit();
+    }
+
+    /**
+     * Returns how long an order may be held. Waiting absorbs a burst, but in a lasting overload it only adds latency.
+     */
+    long getMaxWaitNs() {
+        return loop.getNowNs() - creditShortSinceNs > MAX_BURST_DURATION_NS ? MAX_WAIT_IN_OVERLOAD_NS : MAX_WAIT_NS;
     }
 
     /** Sends an input to the primary. Requires {@link #hasCredit}. */
@@ -123,6 +136,7 @@ final class PartitionClient {
         }
         sourceSelector.onAck(ack.linkSequence());
         forwardHeldInputs();
+        creditShortSinceNs = window.hasCredit() ? Long.MAX_VALUE : Math.min(creditShortSinceNs, loop.getNowNs());
     }
 
     void onReplicaChange() {

@@ -87,7 +87,7 @@ final class SessionRoute {
     }
 
     void expireHeldOrders() {
-        heldInputs.expireOrders(loop.getNowNs());
+        heldInputs.expireOrders(loop.getNowNs(), partition.getMaxWaitNs());
     }
 
     /** Returns whether the partition must keep this route among its waiting routes. */

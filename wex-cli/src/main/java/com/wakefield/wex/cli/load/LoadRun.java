@@ -39,6 +39,7 @@ public final class LoadRun implements AutoCloseable {
     private final List<SessionPlan> sessions;
     private final LoadSummary.Generator generator;
     private final RunStatistics statistics;
+    private final SenderSettings settings;
     private final SenderGroup senders;
     private final List<BackgroundTask> tasks = new ArrayList<>();
     private long startNs;
@@ -52,7 +53,7 @@ public final class LoadRun implements AutoCloseable {
         this.progress = progress;
         traffic = options.workload == null ? new ProfileTraffic(config, options) : new WorkloadTraffic(config, options);
         sessions = SessionPlan.planShard(config, options, traffic);
-        SenderSettings settings = SenderSettings.choose(config, options, sessions);
+        settings = SenderSettings.choose(config, options, sessions);
         generator = LoadSummary.Generator.of(options.seed, settings);
         statistics = new RunStatistics(traffic.getPeak(), config.getPartitionCount());
         senders = new SenderGroup(config, settings);
@@ -113,7 +114,7 @@ public final class LoadRun implements AutoCloseable {
         String runJson = JsonFiles.format(options);
         progress.println("logging in " + sessions.size() + " sessions; " + generator);
         if (options.warmUp) {
-            WarmUp.run(options.output, generator.spin());
+            WarmUp.run(options.output, settings);
         }
         senders.logIn(sessions, statistics, options.output);
         senders.prepareSources(traffic);

@@ -20,7 +20,13 @@ final class OpenOrderPool {
     private static final int MAX_BATCH_SIZE = 16;
 
     private final LongArrayList orders;
-    private final LongHashSet closedOrderIds = new LongHashSet();
+    private final LongHashSet closedOrderIds;
+
+    /**
+     * Counts the marks by the low bits of their IDs. It is an eighth of the size of the set, and answers most lookups.
+     */
+    private final byte[] markCounts;
+
     private final long[] drawnOrders = new long[MAX_BATCH_SIZE];
     private final long baseOrderId;
     private int drawnCount;
@@ -29,6 +35,9 @@ final class OpenOrderPool {
     OpenOrderPool(int initialCapacity, long baseOrderId) {
         this.baseOrderId = baseOrderId;
         orders = new LongArrayList(initialCapacity, NONE);
+        // Rehashing a large set would stall the sender for milliseconds.
+        closedOrderIds = new LongHashSet(initialCapacity / 8);
+        markCounts = new byte[closedOrderIds.capacity()];
     }
 
     int size() {
@@ -40,12 +49,19 @@ final class OpenOrderPool {
     }
 
     void markClosed(long firstOrderId) {
-        closedOrderIds.add(firstOrderId);
+        if (closedOrderIds.add(firstOrderId)) {
+            markCounts[getMarkIndex(firstOrderId)]++;
+        }
     }
 
-    /** Removes the mark of an order that closed after it had been drawn and so will not be drawn again. */
-    void removeMark(long firstOrderId) {
-        closedOrderIds.remove(firstOrderId);
+    /** Removes the mark of an order that will not be drawn again, and returns whether it had one. */
+    boolean removeMark(long firstOrderId) {
+        int index = getMarkIndex(firstOrderId);
+        if (markCounts[index] == 0 || !closedOrderIds.remove(firstOrderId)) {
+            return false;
+        }
+        markCounts[index]--;
+        return true;
     }
 
     /** Removes and returns the entry of a random order that is not marked as closed, or returns {@link #NONE}. */
@@ -55,7 +71,7 @@ final class OpenOrderPool {
                 drawBatch(random);
             }
             long order = drawnOrders[--drawnCount];
-            if (!closedOrderIds.remove(getFirstOrderId(order))) {
+            if (!removeMark(getFirstOrderId(order))) {
                 return order;
             }
         }
@@ -68,6 +84,10 @@ final class OpenOrderPool {
 
     static int getBookSide(long entry) {
         return (int) entry & ((1 << BOOK_SIDE_BITS) - 1);
+    }
+
+    private int getMarkIndex(long firstOrderId) {
+        return (int) firstOrderId & (markCounts.length - 1);
     }
 
     private void drawBatch(SplittableRandom random) {

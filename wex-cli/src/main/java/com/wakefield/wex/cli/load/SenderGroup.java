@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class SenderGroup implements AutoCloseable {
     private static final long POLL_INTERVAL_MS = 2;
 
-    /** A faster thread gets a second one for its history, if cores are free. */
-    private static final double MAX_INLINE_RECORDING_RATE = 750_000;
-
     /** Fills of resting orders and drop copies trail the last answer. They are complete after this long without any. */
     private static final long QUIET_PERIOD_NS = MILLISECONDS.toNanos(500);
 
@@ -50,10 +47,8 @@ final class SenderGroup implements AutoCloseable {
             if (!plans.isEmpty()) {
                 String name = "sessions-" + plans.get(0).account().session();
                 HistoryWriter writer = HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs);
-                double peakRate =
-                        plans.stream().mapToDouble(SessionPlan::peakRate).sum();
-                HistoryRecorder history =
-                        new HistoryRecorder(writer, settings.spin() && peakRate > MAX_INLINE_RECORDING_RATE);
+
+                HistoryRecorder history = new HistoryRecorder(writer, settings.recordsInBackground());
                 Sender sender = new Sender(config, plans, settings, history, statistics.createMeter());
                 senders.add(sender);
                 tasks.add(BackgroundTask.start(name, sender::run));

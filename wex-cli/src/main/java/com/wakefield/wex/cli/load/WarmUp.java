@@ -18,16 +18,17 @@ import org.agrona.IoUtil;
 final class WarmUp {
     private WarmUp() {}
 
-    /** Takes about a second. Temporary files go under {@code outputDirectory}. */
-    static void run(Path outputDirectory, boolean spin) throws IOException, InterruptedException {
+    /** Takes a second, or three where cores are free. Temporary files go under {@code outputDirectory}. */
+    static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(outputDirectory, "warm-up");
-        LoadOptions options =
-                LoadOptions.parse("--output=" + directory, "--profile=surge", "--rate=200000", "--seconds=1");
+        LoadOptions options = LoadOptions.parse(
+                "--output=" + directory, "--profile=surge", "--rate=200000", "--seconds=" + (settings.spin() ? 3 : 1));
         try (EchoGateway gateway = new EchoGateway((session, request) -> chooseAnswer(request))) {
             ClusterConfig config = gateway.createConfig();
             Traffic traffic = new ProfileTraffic(config, options);
             List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
-            SenderSettings oneThread = new SenderSettings(1, spin, 0, options.timeoutSeconds, CpuPlan.SHARED);
+            SenderSettings oneThread = new SenderSettings(
+                    1, settings.spin(), settings.recordsInBackground(), 0, options.timeoutSeconds, CpuPlan.SHARED);
             try (SenderGroup senders = new SenderGroup(config, oneThread)) {
                 senders.logIn(sessions, new RunStatistics(traffic.getPeak(), 1), directory);
                 senders.prepareSources(traffic);

@@ -18,11 +18,11 @@ public final class SegmentCompressor {
     /** How often to look for repaired segments and for a new archive directory while no segment closes. */
     private static final long SCAN_INTERVAL_NS = SECONDS.toNanos(5);
 
-    /**
-     * The output log saves a fifth as many bytes per CPU second as the journal, so its compression waits while it grows
-     * faster than this. See journal/segment-compression.md.
-     */
-    private static final long MAX_OUTPUT_BYTES_PER_SECOND = 16 << 20;
+    /** Compression waits while a log grows faster than this, because a surge needs the CPU. */
+    private static final long MAX_BYTES_PER_SECOND = 16 << 20;
+
+    /** A surge that lasts must not fill the disk, so compression stops waiting at this many raw segments. */
+    private static final long MAX_DEFERRED_SEGMENT_COUNT = 32;
 
     private final CachedLog log;
     private final SegmentDirectory directory;
@@ -31,6 +31,7 @@ public final class SegmentCompressor {
     private final long idleDelayNs;
     private @Nullable CompressionJob suspendedJob;
     private long closedPosition;
+    private long lastJobPosition;
     private long lastCloseNs;
     private long lastStartNs;
     private long delayNs;
@@ -41,9 +42,7 @@ public final class SegmentCompressor {
         this.directory = log.getDirectory();
         this.archiver = new SegmentArchiver(directory);
         this.worker = worker;
-        this.idleDelayNs = log.getKind() == LogKind.JOURNAL
-                ? 0
-                : SECONDS.toNanos(directory.getSegmentLength()) / MAX_OUTPUT_BYTES_PER_SECOND;
+        this.idleDelayNs = SECONDS.toNanos(directory.getSegmentLength()) / MAX_BYTES_PER_SECOND;
     }
 
     /** Starts on the next segment, if one ends at or before {@code finalPosition}, the end of the immutable records. */
@@ -53,7 +52,9 @@ public final class SegmentCompressor {
             lastCloseNs = nowNs;
             delayNs = 0;
         }
-        if (running || nowNs - lastStartNs < delayNs || nowNs - lastCloseNs < idleDelayNs) {
+        boolean deferred = nowNs - lastCloseNs < idleDelayNs
+                && closedPosition - lastJobPosition < MAX_DEFERRED_SEGMENT_COUNT * directory.getSegmentLength();
+        if (running || deferred || nowNs - lastStartNs < delayNs) {
             return;
         }
         long limitPosition = closedPosition;
@@ -93,6 +94,7 @@ public final class SegmentCompressor {
 
     private void runJob(CompressionJob job) {
         suspendedJob = null;
+        lastJobPosition = job.getSegmentPosition();
         worker.submit(job::compressRecords, complete -> {
             if (complete) {
                 log.accessFiles(files -> detachRawFile(job.getSegmentPosition()), this::releaseRawFile);
