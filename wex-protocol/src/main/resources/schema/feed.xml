@@ -48,4 +48,6 @@
   <sbe:message name="FeedPong" id="107" description="Returns credit for the updates before a FeedPing.">
     <field name="position" id="1" type="int64" description="Copied from the FeedPing."/>
   </sbe:message>
+
+  <sbe:message name="BookUpdateBatch" id="108" description="To relays only. The payload is whole BookUpdate frames."/>
 </sbe:messageSchema>

@@ -3,13 +3,11 @@ package com.wakefield.wex.marketdata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.client.feed.BookCodec;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.marketdata.conflation.BookTopic;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
@@ -17,7 +15,7 @@ import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
+import com.wakefield.wex.protocol.codec.BookUpdateBatchEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
@@ -40,6 +38,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the conflated feed of feed.xml to subscribers and child relays. */
@@ -59,18 +59,17 @@ final class BinaryFeedServer implements Acceptor {
     private final Set<String> relayUsernames;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final Set<Connection> relayConnections = new LinkedHashSet<>();
-    private final BookCodec codec = new BookCodec();
-    private final BookTopic.Encoder topImageEncoder = (previous, book) -> codec.encodeImage(book, Book.TOP_DEPTH);
-    private final BookTopic.Encoder deepImageEncoder = (previous, book) -> codec.encodeImage(book, Book.MAX_DEPTH);
-    private final BookTopic.Encoder deepDifferenceEncoder =
-            (previous, book) -> codec.encodeDifference(previous, book, Book.MAX_DEPTH);
-    private final BookUpdateEncoder updateEncoder = new BookUpdateEncoder();
+    private final BookFrames frames;
+    private final MutableDirectBuffer batchFrames = new ExpandableArrayBuffer();
+    private final BookUpdateBatchEncoder batchEncoder = new BookUpdateBatchEncoder();
     private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
+    private int batchLength;
     private boolean ready;
 
     BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.conflator = conflator;
+        this.frames = new BookFrames(conflator.getTopics());
         this.tradingDay = cluster.tradingDay();
         Stream.concat(
                         cluster.getAccounts(AccessProtocol.FEED).stream().map(Account::credentials),
@@ -117,6 +116,10 @@ final class BinaryFeedServer implements Acceptor {
     private final class SubscriberHandler implements ConnectionHandler, UpdateSink {
         private final Connection connection;
         private @Nullable SubscriberSession session;
+        private int subscribedDepth;
+
+        /** Only child relays get differences: other subscribers skip versions, so they rarely have the base. */
+        private boolean isRelayLink;
 
         SubscriberHandler(Connection connection) {
             this.connection = connection;
@@ -125,7 +128,10 @@ final class BinaryFeedServer implements Acceptor {
         @Override
         public void onFrame(Connection source, Frame frame) {
             if (session == null) {
-                session = conflator.openSession(decodeOpenFeed(frame), this);
+                Conflation conflation = decodeOpenFeed(frame);
+                subscribedDepth = conflation.depth();
+                isRelayLink = subscribedDepth == Book.MAX_DEPTH && relayConnections.contains(connection);
+                session = conflator.openSession(conflation, this);
                 return;
             }
             switch (frame.getType()) {
@@ -154,22 +160,43 @@ final class BinaryFeedServer implements Acceptor {
         }
 
         @Override
-        public int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs) {
-            BookTopic.Encoder deepEncoder = hasPrevious ? deepDifferenceEncoder : deepImageEncoder;
-            DirectBuffer payload = topic.getEncoding(depth == Book.TOP_DEPTH ? topImageEncoder : deepEncoder);
-            connection
-                    .append(updateEncoder, payload, 0, payload.capacity())
-                    .symbol(topic.getBook().getSymbol())
-                    .changedSinceNs(changedSinceNs)
-                    .stale(Booleans.encode(topic.getBook().isStale()));
+        public void startBatch(int[] topicIndexes, int count) {
+            if (isRelayLink) {
+                frames.prefetchDifferences(topicIndexes, count);
+            } else {
+                frames.prefetchImages(topicIndexes, count, subscribedDepth);
+            }
+        }
+
+        @Override
+        public int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs) {
+            DirectBuffer update = isRelayLink
+                    ? frames.getDifferenceOrImage(topicIndex, sentVersion, changedSinceNs)
+                    : frames.getImage(topicIndex, depth, changedSinceNs);
+            batchFrames.putBytes(batchLength, update, 0, update.capacity());
+            batchLength += update.capacity();
+            return update.capacity();
+        }
+
+        @Override
+        public void endBatch() {
+            if (batchLength == 0) {
+                return;
+            }
+            if (isRelayLink) {
+                connection.append(batchEncoder, batchFrames, 0, batchLength);
+            } else {
+                connection.appendFrames(batchFrames, 0, batchLength);
+            }
+            batchLength = 0;
             if (connection.getPendingBytes() >= FLUSH_THRESHOLD_BYTES) {
                 connection.flush();
             }
-            return Frame.HEADER_LENGTH + BookUpdateEncoder.BLOCK_LENGTH + payload.capacity();
         }
 
         @Override
         public void sendPing(long position) {
+            endBatch();
             connection.append(pingEncoder).position(position);
         }
 

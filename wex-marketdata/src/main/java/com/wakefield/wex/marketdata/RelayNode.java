@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.BookPrefetcher;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedClient;
@@ -15,6 +16,7 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.BookSource;
+import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.websocket.WebSocketFeedServer;
@@ -55,12 +57,19 @@ public final class RelayNode implements Node {
     private final Map<List<Endpoint>, FeedClient> linksByParents = new LinkedHashMap<>();
     private final Long2ObjectHashMap<FeedClient> linksBySymbol = new Long2ObjectHashMap<>();
     private final Conflator conflator;
+    private final BookTopics topics;
+
+    /** By topic, the upstream link's own book. An element is null before the topic's first image. */
+    private final Book[] books;
+
     private final BinaryFeedServer server;
 
     public RelayNode(EventLoop loop, ClusterConfig cluster, NodeConfig node) {
         this.name = node.name();
         Upstream upstream = new Upstream(loop);
         this.conflator = new Conflator(loop, cluster.listings(), upstream, FeedLimits.DEFAULTS);
+        this.topics = conflator.getTopics();
+        this.books = new Book[topics.getCount()];
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
         new WebSocketFeedServer(loop, cluster, conflator).listen(node.getEndpoint(Service.WEBSOCKET));
 
@@ -95,6 +104,7 @@ public final class RelayNode implements Node {
         private static final long RETRY_DELAY_NS = SECONDS.toNanos(1);
 
         private final LongHashSet rejectedSymbols = new LongHashSet();
+        private final BookPrefetcher prefetcher = new BookPrefetcher();
         private final Timer retryTimer;
 
         Upstream(EventLoop loop) {
@@ -102,24 +112,32 @@ public final class RelayNode implements Node {
         }
 
         @Override
-        public void subscribe(long symbol) {
-            getLink(symbol).subscribe(symbol);
+        public void subscribe(int topicIndex) {
+            subscribeToSymbol(topics.getSymbol(topicIndex));
         }
 
         @Override
-        public void unsubscribe(long symbol) {
+        public void unsubscribe(int topicIndex) {
+            long symbol = topics.getSymbol(topicIndex);
             rejectedSymbols.remove(symbol);
             getLink(symbol).unsubscribe(symbol);
         }
 
         @Override
-        public void readBook(Book previous, Book target) {
-            target.copyFrom(requireNonNull(getLink(target.getSymbol()).findBook(target.getSymbol())));
+        public Book getBook(int topicIndex) {
+            return books[topicIndex];
+        }
+
+        @Override
+        public void prefetchBooks(int[] topicIndexes, int count, int depth) {
+            prefetcher.prefetchBooks(books, topicIndexes, count, depth);
         }
 
         @Override
         public void onBook(Book book, long changedSinceNs) {
-            conflator.markChanged(book.getSymbol(), changedSinceNs);
+            int topicIndex = topics.findIndex(book.getSymbol());
+            books[topicIndex] = book;
+            conflator.markChanged(topicIndex, changedSinceNs);
         }
 
         @Override
@@ -146,8 +164,12 @@ public final class RelayNode implements Node {
         }
 
         private void retryRejectedSymbols() {
-            rejectedSymbols.forEachLong(this::subscribe);
+            rejectedSymbols.forEachLong(this::subscribeToSymbol);
             rejectedSymbols.clear();
+        }
+
+        private void subscribeToSymbol(long symbol) {
+            getLink(symbol).subscribe(symbol);
         }
 
         private FeedClient getLink(long symbol) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 /** Up to {@link Book#MAX_DEPTH} price levels of one side of a {@link Book}, best first. */
 public final class BookSide {
     private static final int WORDS_PER_LEVEL = 2;
+    private static final int WORDS_PER_CACHE_LINE = 8;
 
     // Per level: the price above the order count, then the quantity. One array keeps a side in three cache lines.
     private final long[] words = new long[WORDS_PER_LEVEL * Book.MAX_DEPTH];
@@ -53,6 +54,15 @@ public final class BookSide {
     public void copyFrom(BookSide source) {
         levelCount = source.levelCount;
         System.arraycopy(source.words, 0, words, 0, WORDS_PER_LEVEL * levelCount);
+    }
+
+    /** Reads a word from each cache line of the best {@code depth} levels, and returns their sum. */
+    long loadLevels(int depth) {
+        return depth == Book.TOP_DEPTH
+                ? words[1]
+                : words[WORDS_PER_CACHE_LINE / 2]
+                        + words[WORDS_PER_CACHE_LINE * 3 / 2]
+                        + words[WORDS_PER_LEVEL * Book.MAX_DEPTH - 1];
     }
 
     boolean isLevelEqual(int level, BookSide other, int otherLevel) {

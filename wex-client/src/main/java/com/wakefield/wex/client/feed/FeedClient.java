@@ -2,7 +2,9 @@ package com.wakefield.wex.client.feed;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BookUpdateBatchDecoder;
 import com.wakefield.wex.protocol.codec.BookUpdateDecoder;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
@@ -12,8 +14,11 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongObjConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +27,27 @@ import org.jspecify.annotations.Nullable;
  * thousands of clients can share one loop.
  */
 public final class FeedClient implements AutoCloseable {
+    /** Up to this many books are all prefetched when a read has an update, because most of them usually follow. */
+    private static final int MAX_PREFETCHED_BOOK_COUNT = 32;
+
+    /** The codec's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
+    private static final ThreadLocal<BookCodec> CODEC = ThreadLocal.withInitial(BookCodec::new);
+
     private final Conflation conflation;
     private final FeedListener listener;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
-    private final BookCodec codec = new BookCodec();
+    private final BookPrefetcher prefetcher = new BookPrefetcher();
+    private final LongObjConsumer<Subscription> prefetchAction = (symbol, subscription) -> prefetchBook(subscription);
+    private final LongArrayList batchSymbols = new LongArrayList();
+    private final List<@Nullable Subscription> batchSubscriptions = new ArrayList<>();
+    private final Frame batchedFrame = new Frame();
+    private final BookUpdateBatchDecoder batchDecoder = new BookUpdateBatchDecoder();
     private final BookUpdateDecoder updateDecoder = new BookUpdateDecoder();
     private final FeedPingDecoder pingDecoder = new FeedPingDecoder();
     private final FeedPongEncoder pongEncoder = new FeedPongEncoder();
     private boolean subscribedToAll;
+    private long prefetchedReadNs;
 
     private static final class Subscription {
         private final Book book;
@@ -105,6 +122,45 @@ public final class FeedClient implements AutoCloseable {
         sendSubscribe(subscription.book.getSymbol(), subscription.book.getSequence());
     }
 
+    private void prefetchBook(@Nullable Subscription subscription) {
+        if (subscription != null) {
+            prefetcher.prefetchBook(subscription.book, conflation.depth());
+        }
+    }
+
+    private void prefetchOncePerRead(Connection connection) {
+        if (prefetchedReadNs != connection.getLastFrameNs() && subscriptions.size() <= MAX_PREFETCHED_BOOK_COUNT) {
+            prefetchedReadNs = connection.getLastFrameNs();
+            subscriptions.forEachLong(prefetchAction);
+        }
+    }
+
+    // Each step has a loop of its own, so that the cache misses of the books overlap.
+    private void onBatch(Frame batch) {
+        batchSymbols.clear();
+        batchSubscriptions.clear();
+        int startOffset = batch.getPayloadOffset(batch.decode(batchDecoder));
+        int endOffset = batch.getOffset() + batch.getLength();
+        for (int offset = startOffset; offset < endOffset; offset += batchedFrame.getLength()) {
+            if (endOffset - offset < Frame.HEADER_LENGTH
+                    || batchedFrame.wrap(batch.getBuffer(), offset).getLength() > endOffset - offset
+                    || batchedFrame.getType() != BookUpdateDecoder.TEMPLATE_ID) {
+                throw new ProtocolException(
+                        "BookUpdateBatch has no whole BookUpdate at payload offset " + (offset - startOffset));
+            }
+            batchSymbols.addLong(batchedFrame.decode(updateDecoder).symbol());
+        }
+        for (int index = 0; index < batchSymbols.size(); index++) {
+            batchSubscriptions.add(subscriptions.get(batchSymbols.getLong(index)));
+        }
+        for (int index = 0; index < batchSubscriptions.size(); index++) {
+            prefetchBook(batchSubscriptions.get(index));
+        }
+        for (int offset = startOffset; offset < endOffset; offset += batchedFrame.getLength()) {
+            onUpdate(batchedFrame.wrap(batch.getBuffer(), offset));
+        }
+    }
+
     private void onUpdate(Frame frame) {
         BookUpdateDecoder update = frame.decode(updateDecoder);
         Subscription subscription = subscriptions.get(update.symbol());
@@ -117,8 +173,8 @@ public final class FeedClient implements AutoCloseable {
         }
         Book book = subscription.book;
         long changedSinceNs = update.changedSinceNs() != 0 ? update.changedSinceNs() : book.getTimestampNs();
-        if (codec.applyUpdate(
-                frame.getBuffer(), frame.getPayloadOffset(update), frame.getPayloadLength(update), book)) {
+        if (CODEC.get()
+                .applyUpdate(frame.getBuffer(), frame.getPayloadOffset(update), frame.getPayloadLength(update), book)) {
             subscription.hasImage = true;
             book.setStale(Booleans.decode(update.stale()));
             listener.onBook(book, changedSinceNs);
@@ -169,7 +225,11 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onFrame(Connection connection, Frame frame) {
             switch (frame.getType()) {
-                case BookUpdateDecoder.TEMPLATE_ID -> onUpdate(frame);
+                case BookUpdateDecoder.TEMPLATE_ID -> {
+                    prefetchOncePerRead(connection);
+                    onUpdate(frame);
+                }
+                case BookUpdateBatchDecoder.TEMPLATE_ID -> onBatch(frame);
                 case FeedPingDecoder.TEMPLATE_ID -> {
                     long position = frame.decode(pingDecoder).position();
                     connection.append(pongEncoder).position(position);

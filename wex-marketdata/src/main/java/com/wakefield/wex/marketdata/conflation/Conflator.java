@@ -2,41 +2,55 @@ package com.wakefield.wex.marketdata.conflation;
 
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
     private final EventLoop loop;
     private final FeedLimits limits;
-    private final List<BookTopic> topics;
-    private final Long2ObjectHashMap<BookTopic> topicsBySymbol = new Long2ObjectHashMap<>();
+    private final BookTopics topics;
+    private final RoundScheduler scheduler;
+    private final UpdateBatch batch = new UpdateBatch();
+
+    // The sessions that cannot send an image until a topic changes, and those topics.
+    private final Set<SubscriberSession> waitingSessions = new LinkedHashSet<>();
+    private final BitSet awaitedTopics = new BitSet();
     private int connectionCount;
     private int subscriptionCount;
-    private long earliestAlignedRoundNs;
 
+    /** The index of a topic is that of its symbol in {@code listings}. */
     public Conflator(EventLoop loop, List<Listing> listings, BookSource source, FeedLimits limits) {
         this.loop = loop;
         this.limits = limits;
-        this.topics = listings.stream()
-                .map(listing -> new BookTopic(Symbols.encode(listing.symbol()), source))
-                .toList();
-        topics.forEach(topic -> topicsBySymbol.put(topic.getSymbol(), topic));
+        this.topics = new BookTopics(listings, source);
+        this.scheduler = new RoundScheduler(loop);
+    }
+
+    public BookTopics getTopics() {
+        return topics;
     }
 
     /**
-     * Notes that the source has a new state of {@code symbol}. The book is read later, from the event loop.
+     * Notes that the source has a new state of a topic. The book is read later, from the event loop.
      *
      * @param changedSinceNs a lower bound on the timestamps of this change and all later ones, or 0 if unknown
      */
-    public void markChanged(long symbol, long changedSinceNs) {
-        BookTopic topic = topicsBySymbol.get(symbol);
-        if (topic != null) {
-            topic.markChanged(changedSinceNs);
+    public void markChanged(int topicIndex, long changedSinceNs) {
+        topics.addVersion(topicIndex, changedSinceNs);
+        scheduler.scheduleRounds();
+        if (awaitedTopics.get(topicIndex)) {
+            waitingSessions.forEach(SubscriberSession::scheduleImageScan);
+            waitingSessions.clear();
+            awaitedTopics.clear();
         }
+    }
+
+    public boolean hasSubscriptions() {
+        return subscriptionCount > 0;
     }
 
     /** Counts a new connection, or returns false if the node is at its limit. */
@@ -61,27 +75,22 @@ public final class Conflator {
         return new SubscriberSession(loop, this, conflation, sink);
     }
 
-    @Nullable
-    BookTopic findTopic(long symbol) {
-        return topicsBySymbol.get(symbol);
+    RoundScheduler getScheduler() {
+        return scheduler;
     }
 
-    List<BookTopic> getTopics() {
-        return topics;
+    UpdateBatch getBatch() {
+        return batch;
     }
 
-    long getEarliestAlignedRoundNs() {
-        return Math.max(earliestAlignedRoundNs, loop.getNowNs());
+    /** Schedules an image scan of {@code session} at the next change of the topic, or earlier. */
+    void waitForChange(SubscriberSession session, int topicIndex) {
+        waitingSessions.add(session);
+        awaitedTopics.set(topicIndex);
     }
 
-    /**
-     * Postpones the next rounds of all sessions with short intervals by the duration of the round that began at
-     * {@code startNs}. Otherwise rounds that outlast their interval would starve the node's input, and it would never
-     * catch up.
-     */
-    void chargeAlignedRound(long startNs) {
-        long endNs = loop.getClock().getMonotonicNs();
-        earliestAlignedRoundNs = Math.max(earliestAlignedRoundNs, endNs) + (endNs - startNs);
+    void cancelWaits(SubscriberSession session) {
+        waitingSessions.remove(session);
     }
 
     boolean reserveSubscriptions(int count) {

@@ -6,18 +6,27 @@ package com.wakefield.wex.marketdata.conflation;
  *
  * <p>The window is the exponentially decayed sum of the acknowledged bytes. With a ping every half window, it is stable
  * when a pong arrives every {@code ln(2) * DECAY_TIME_NS}, and doubles in each round trip while pongs arrive at once.
+ *
+ * <p>A pong costs as many system calls as a round of updates. So a subscriber whose last pong showed no backlog gets
+ * about 460 ms of its rate, and a ping every three quarters of that.
  */
 final class CreditWindow {
     static final int MIN_BYTES = 1024;
     static final int MAX_BYTES = 1 << 20;
 
     private static final double DECAY_TIME_NS = 200e6;
+    private static final double NO_BACKLOG_DECAY_TIME_NS = 250e6;
+
+    /** A ping that takes longer to be echoed has waited behind unread updates. */
+    private static final long BACKLOG_ROUND_TRIP_NS = 50_000_000;
 
     private int windowBytes = MIN_BYTES;
     private long sentPosition;
     private long pingPosition;
     private long acknowledgedPosition;
+    private long lastPingNs;
     private long lastPongNs;
+    private boolean backlogged = true;
 
     boolean hasCredit() {
         return sentPosition - acknowledgedPosition < windowBytes;
@@ -28,11 +37,12 @@ final class CreditWindow {
     }
 
     boolean isPingDue() {
-        return sentPosition - pingPosition >= windowBytes / 2;
+        return sentPosition - pingPosition >= (backlogged ? windowBytes / 2 : windowBytes * 3 / 4);
     }
 
     /** Returns the position to send in a ping. */
-    long startPing() {
+    long startPing(long nowNs) {
+        lastPingNs = nowNs;
         pingPosition = sentPosition;
         return pingPosition;
     }
@@ -40,7 +50,9 @@ final class CreditWindow {
     /** Returns credit up to {@code position}. Ignores an unsolicited pong, which WebSocket clients may send. */
     void onPong(long position, long nowNs) {
         if (position > acknowledgedPosition && position <= pingPosition) {
-            long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / DECAY_TIME_NS));
+            backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
+            double decayTimeNs = backlogged ? DECAY_TIME_NS : NO_BACKLOG_DECAY_TIME_NS;
+            long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / decayTimeNs));
             windowBytes =
                     (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, decayedBytes + position - acknowledgedPosition));
             acknowledgedPosition = position;

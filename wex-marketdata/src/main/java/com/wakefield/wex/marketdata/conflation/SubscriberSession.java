@@ -1,47 +1,45 @@
 package com.wakefield.wex.marketdata.conflation;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static com.wakefield.wex.marketdata.conflation.SubscriptionTable.NO_ROW;
+import static com.wakefield.wex.marketdata.conflation.SubscriptionTable.NO_VERSION;
 
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
-import java.util.ArrayDeque;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Decides what one subscriber is sent, and when. It queues symbols and not updates, so its memory is proportional to
- * its subscriptions whatever its lag. The queue is FIFO, so a hot symbol cannot starve a quiet one.
+ * Decides what one subscriber is sent, and when. It stores the version of each book that it last sent, and no updates,
+ * so its memory is proportional to its subscriptions whatever its lag.
  *
- * <p>Each interval starts a round, which sends the books that are dirty at that time, as fast as credit allows.
+ * <p>Each interval starts a round, which visits every subscription once and sends the changed books as fast as credit
+ * allows. A round starts where the last one stopped, so a hot symbol cannot starve a quiet one.
  */
 public final class SubscriberSession {
-    /** Sessions with intervals up to this length start their rounds together, so that they share differences. */
-    private static final long MAX_ALIGNED_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
     private final EventLoop loop;
     private final Conflator conflator;
+    private final BookTopics topics;
+    private final UpdateBatch batch;
     private final UpdateSink sink;
     private final int depth;
-    private final long intervalNs;
-    private final long phaseNs;
-    private final Timer roundTimer;
     private final Timer imageTimer;
+    private final RoundScheduler.Group roundGroup;
     private final CreditWindow window = new CreditWindow();
-    private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
-    private final ArrayDeque<Subscription> dirtyQueue = new ArrayDeque<>();
+    private final SubscriptionTable subscriptions = new SubscriptionTable();
+    private int nextRow;
     private int roundRemainingCount;
+    private boolean imageScanDue;
 
     SubscriberSession(EventLoop loop, Conflator conflator, Conflation conflation, UpdateSink sink) {
         this.loop = loop;
         this.conflator = conflator;
+        this.topics = conflator.getTopics();
+        this.batch = conflator.getBatch();
         this.sink = sink;
         this.depth = conflation.depth();
-        this.intervalNs = Math.max(1, MILLISECONDS.toNanos(conflation.intervalMs()));
-        this.phaseNs = isAligned() ? 0 : loop.getRandom().nextLong(intervalNs);
-        this.roundTimer = loop.createTimer(this::startRound);
         this.imageTimer = loop.createTimer(this::continueRound);
+        this.roundGroup = conflator.getScheduler().addSession(this, conflation.intervalMs());
     }
 
     /**
@@ -49,16 +47,15 @@ public final class SubscriberSession {
      * {@link Symbols#ALL} selects the symbols that are not subscribed yet.
      */
     public void subscribe(long symbol, long minSequence) {
-        Subscription existing = subscriptions.get(symbol);
-        BookTopic topic = conflator.findTopic(symbol);
+        int topicIndex = topics.findIndex(symbol);
         if (symbol == Symbols.ALL) {
             subscribeToAll();
-        } else if (existing != null) {
-            resendImage(existing, minSequence);
-        } else if (topic == null) {
+        } else if (topicIndex == BookTopics.NO_TOPIC) {
             sink.sendRejection(symbol, SubscribeRejectReason.UNKNOWN_SYMBOL);
+        } else if (subscriptions.findRow(topicIndex) != NO_ROW) {
+            requireImage(subscriptions.findRow(topicIndex), minSequence);
         } else if (conflator.reserveSubscriptions(1)) {
-            addSubscription(topic, minSequence);
+            addSubscription(topicIndex, minSequence);
         } else {
             sink.sendRejection(symbol, SubscribeRejectReason.SUBSCRIPTION_LIMIT);
         }
@@ -66,15 +63,14 @@ public final class SubscriberSession {
 
     /** Ends the subscription to {@code symbol} if there is one, or every subscription for {@link Symbols#ALL}. */
     public void unsubscribe(long symbol) {
-        Subscription subscription = subscriptions.remove(symbol);
+        int row = subscriptions.findRow(topics.findIndex(symbol));
         if (symbol == Symbols.ALL) {
-            dirtyQueue.clear();
-            subscriptions.values().forEach(this::releaseSubscription);
-            subscriptions.clear();
-        } else if (subscription != null) {
-            releaseSubscription(subscription);
+            while (subscriptions.getRowCount() > 0) {
+                removeSubscription(subscriptions.getRowCount() - 1);
+            }
+        } else if (row != NO_ROW) {
+            removeSubscription(row);
         }
-        roundRemainingCount = Math.min(roundRemainingCount, dirtyQueue.size());
     }
 
     /** The subscriber has read everything before the ping that carried {@code position}. */
@@ -85,107 +81,138 @@ public final class SubscriberSession {
 
     public void close() {
         unsubscribe(Symbols.ALL);
-        roundTimer.cancel();
+        roundGroup.removeSession(this);
+        conflator.cancelWaits(this);
         imageTimer.cancel();
     }
 
+    void startRound() {
+        roundRemainingCount = subscriptions.getRowCount();
+        continueRound();
+    }
+
     // Only schedules: a publisher calls this in the middle of an input, when its books must not be read.
-    void enqueueDirty(Subscription subscription) {
-        if (subscription.sentVersion == Subscription.NO_VERSION) {
-            dirtyQueue.addFirst(subscription);
-            roundRemainingCount++;
-            if (!imageTimer.isScheduled()) {
-                imageTimer.schedule(0);
-            }
-        } else {
-            dirtyQueue.addLast(subscription);
-            if (!roundTimer.isScheduled()) {
-                scheduleRound();
-            }
+    void scheduleImageScan() {
+        imageScanDue = true;
+        if (!imageTimer.isScheduled()) {
+            imageTimer.schedule(0);
         }
     }
 
     private void subscribeToAll() {
-        if (!conflator.reserveSubscriptions(conflator.getTopics().size() - subscriptions.size())) {
+        if (!conflator.reserveSubscriptions(topics.getCount() - subscriptions.getRowCount())) {
             sink.sendRejection(Symbols.ALL, SubscribeRejectReason.SUBSCRIPTION_LIMIT);
             return;
         }
-        for (BookTopic topic : conflator.getTopics()) {
-            if (!subscriptions.containsKey(topic.getSymbol())) {
-                addSubscription(topic, 0);
+        for (int topicIndex = 0; topicIndex < topics.getCount(); topicIndex++) {
+            if (subscriptions.findRow(topicIndex) == NO_ROW) {
+                addSubscription(topicIndex, 0);
             }
         }
     }
 
-    private void addSubscription(BookTopic topic, long minSequence) {
-        Subscription subscription = new Subscription(this, topic);
-        subscription.minSequence = minSequence;
-        subscriptions.put(topic.getSymbol(), subscription);
-        topic.addSubscriber();
-        enqueueDirty(subscription);
+    private void addSubscription(int topicIndex, long minSequence) {
+        requireImage(subscriptions.addRow(topicIndex), minSequence);
+        topics.addSubscriber(topicIndex);
+        restartUnfinishedRound();
     }
 
-    private void resendImage(Subscription subscription, long minSequence) {
-        subscription.sentVersion = Subscription.NO_VERSION;
-        subscription.minSequence = minSequence;
-        if (subscription.cleanIndex != Subscription.DIRTY) {
-            subscription.topic.removeClean(subscription);
-            enqueueDirty(subscription);
-        }
+    private void requireImage(int row, long minSequence) {
+        subscriptions.requireImage(row, minSequence);
+        scheduleImageScan();
     }
 
-    private void releaseSubscription(Subscription subscription) {
-        if (subscription.cleanIndex == Subscription.DIRTY) {
-            dirtyQueue.remove(subscription);
-        } else {
-            subscription.topic.removeClean(subscription);
-        }
-        subscription.topic.removeSubscriber();
+    private void removeSubscription(int row) {
+        topics.removeSubscriber(subscriptions.getTopicIndex(row));
+        subscriptions.removeRow(row);
         conflator.releaseSubscription();
+        restartUnfinishedRound();
     }
 
-    private boolean isAligned() {
-        return intervalNs <= MAX_ALIGNED_INTERVAL_NS;
-    }
-
-    private void scheduleRound() {
-        long earliestNs = isAligned() ? conflator.getEarliestAlignedRoundNs() : loop.getNowNs();
-        roundTimer.schedule(earliestNs + intervalNs - (earliestNs + phaseNs) % intervalNs - loop.getNowNs());
-    }
-
-    private void startRound() {
-        long startNs = loop.getClock().getMonotonicNs();
-        roundRemainingCount = dirtyQueue.size();
-        continueRound();
-        if (isAligned()) {
-            conflator.chargeAlignedRound(startNs);
+    // After rows were added or moved, the remaining count no longer covers all unvisited rows.
+    private void restartUnfinishedRound() {
+        if (roundRemainingCount > 0) {
+            roundRemainingCount = subscriptions.getRowCount();
         }
     }
 
     private void continueRound() {
         // A pong can shrink the window below the bytes that no ping follows yet.
         sendPingIfDue();
+        if (imageScanDue) {
+            sendImages();
+        }
         while (roundRemainingCount > 0 && window.hasCredit()) {
-            roundRemainingCount--;
-            sendBook(dirtyQueue.remove());
-            sendPingIfDue();
+            sendChangedBooks();
         }
     }
 
-    private void sendBook(Subscription subscription) {
-        BookTopic topic = subscription.topic;
-        topic.addClean(subscription);
-        if (topic.refreshBook() && topic.getBook().getSequence() >= subscription.minSequence) {
-            boolean hasPrevious = subscription.sentVersion == topic.getVersion() - 1;
-            long changedSinceNs = subscription.sentVersion == Subscription.NO_VERSION ? 0 : subscription.changedSinceNs;
-            subscription.sentVersion = topic.getVersion();
-            window.consumeCredit(sink.sendBook(topic, depth, hasPrevious, changedSinceNs));
+    private void sendImages() {
+        for (int row = 0; row < subscriptions.getRowCount() && window.hasCredit(); ) {
+            for (batch.count = 0; row < subscriptions.getRowCount() && !batch.isFull(); row++) {
+                if (subscriptions.getSentVersion(row) == NO_VERSION) {
+                    addImageOrWait(row);
+                }
+            }
+            sendBatch();
         }
+        imageScanDue = !window.hasCredit();
+    }
+
+    private void addImageOrWait(int row) {
+        int topicIndex = subscriptions.getTopicIndex(row);
+        if (topics.hasBook(topicIndex, subscriptions.getMinSequence(row))) {
+            batch.addBook(row, topicIndex);
+        } else {
+            conflator.waitForChange(this, topicIndex);
+        }
+    }
+
+    private void sendChangedBooks() {
+        int rowCount = subscriptions.getRowCount();
+        for (batch.count = 0; roundRemainingCount > 0 && !batch.isFull(); roundRemainingCount--) {
+            int row = nextRow < rowCount ? nextRow : 0;
+            int topicIndex = subscriptions.getTopicIndex(row);
+            long sentVersion = subscriptions.getSentVersion(row);
+            if (sentVersion != NO_VERSION && sentVersion != topics.getVersion(topicIndex)) {
+                batch.addBook(row, topicIndex);
+            }
+            nextRow = row + 1;
+        }
+        int sentCount = sendBatch();
+        if (sentCount < batch.count && subscriptions.getRowCount() > 0) {
+            int unsentRow = batch.rows[sentCount];
+            roundRemainingCount += Math.floorMod(nextRow - 1 - unsentRow, rowCount) + 1;
+            nextRow = unsentRow;
+        }
+    }
+
+    /** Sends books of the batch until credit runs out or the sink closes this session, and returns their number. */
+    private int sendBatch() {
+        if (batch.count == 0) {
+            return 0;
+        }
+        for (int index = 0; index < batch.count; index++) {
+            batch.changedSinceNs[index] = topics.getChangedSinceNs(
+                    batch.topicIndexes[index], subscriptions.getSentVersion(batch.rows[index]));
+        }
+        topics.prefetchBooks(batch.topicIndexes, batch.count, depth);
+        sink.startBatch(batch.topicIndexes, batch.count);
+        int index = 0;
+        for (; index < batch.count && window.hasCredit() && subscriptions.getRowCount() > 0; index++) {
+            int topicIndex = batch.topicIndexes[index];
+            long sentVersion = subscriptions.getSentVersion(batch.rows[index]);
+            subscriptions.setSentVersion(batch.rows[index], topics.getVersion(topicIndex));
+            window.consumeCredit(sink.sendBook(topicIndex, depth, sentVersion, batch.changedSinceNs[index]));
+            sendPingIfDue();
+        }
+        sink.endBatch();
+        return index;
     }
 
     private void sendPingIfDue() {
         if (window.isPingDue()) {
-            sink.sendPing(window.startPing());
+            sink.sendPing(window.startPing(loop.getNowNs()));
         }
     }
 }

@@ -4,12 +4,18 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 
 /** Writes the messages of one {@link SubscriberSession} in the subscriber's protocol. */
 public interface UpdateSink {
+    /** Announces that the first {@code count} topics are sent next, as far as credit allows. */
+    default void startBatch(int[] topicIndexes, int count) {}
+
     /**
-     * Sends the current version of {@code topic}, and returns the number of bytes to charge to the credit window.
+     * Sends the current version of a topic, and returns the number of bytes to charge to the credit window.
      *
-     * @param hasPrevious whether the subscriber has the previous version, so that a difference is enough
+     * @param sentVersion the version that the subscriber has, or a negative value if it needs an image
      */
-    int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs);
+    int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs);
+
+    /** Follows the last book of a batch. */
+    default void endBatch() {}
 
     /** Asks the subscriber to echo {@code position} when it has read this far. */
     void sendPing(long position);

@@ -86,12 +86,12 @@ final class WebSocketConnection implements ByteConnection.Handler {
     }
 
     /** Sends a text message. {@code text} is copied before this returns. */
-    void sendText(byte[] text, int length) {
-        sendMessage(new TextWebSocketFrame(Unpooled.wrappedBuffer(text, 0, length)));
+    void sendText(byte[] text, int offset, int length) {
+        sendMessage(new TextWebSocketFrame(Unpooled.wrappedBuffer(text, offset, length)));
     }
 
     void sendText(byte[] text) {
-        sendText(text, text.length);
+        sendText(text, 0, text.length);
     }
 
     void sendPing(long position) {

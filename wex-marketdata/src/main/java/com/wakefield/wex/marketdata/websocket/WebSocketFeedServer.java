@@ -9,8 +9,9 @@ import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.marketdata.conflation.BookTopic;
+import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
+import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
@@ -34,13 +35,11 @@ public final class WebSocketFeedServer {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
     private static final long LOGIN_TIMEOUT_NS = SECONDS.toNanos(15);
     private static final long KEEPALIVE_INTERVAL_NS = SECONDS.toNanos(5);
-    private static final BookTopic.Encoder TOP_ENCODER =
-            (previous, book) -> new UnsafeBuffer(FeedJson.encodeBook(book, Book.TOP_DEPTH));
-    private static final BookTopic.Encoder DEEP_ENCODER =
-            (previous, book) -> new UnsafeBuffer(FeedJson.encodeBook(book, Book.MAX_DEPTH));
 
     private final EventLoop loop;
     private final Conflator conflator;
+    private final EncodingCache topBooks;
+    private final EncodingCache deepBooks;
     private final List<Account> accounts;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
             new UnauthenticatedConnections<>(WebSocketConnection::disconnect);
@@ -50,6 +49,8 @@ public final class WebSocketFeedServer {
     public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Conflator conflator) {
         this.loop = loop;
         this.conflator = conflator;
+        this.topBooks = createBookCache(conflator.getTopics(), Book.TOP_DEPTH);
+        this.deepBooks = createBookCache(conflator.getTopics(), Book.MAX_DEPTH);
         this.accounts = cluster.getAccounts(AccessProtocol.FEED);
         this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
     }
@@ -65,6 +66,11 @@ public final class WebSocketFeedServer {
                 .map(Account::credentials)
                 .anyMatch(credentials -> credentials.username().equals(username)
                         && MessageDigest.isEqual(credentials.password().getBytes(UTF_8), password.getBytes(UTF_8)));
+    }
+
+    private static EncodingCache createBookCache(BookTopics topics, int depth) {
+        return new EncodingCache(
+                topics, topicIndex -> new UnsafeBuffer(FeedJson.encodeBook(topics.getBook(topicIndex), depth)));
     }
 
     private final class Subscriber implements WebSocketConnection.Listener, UpdateSink {
@@ -121,9 +127,9 @@ public final class WebSocketFeedServer {
         }
 
         @Override
-        public int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs) {
-            DirectBuffer json = topic.getEncoding(depth == Book.TOP_DEPTH ? TOP_ENCODER : DEEP_ENCODER);
-            connection.sendText(json.byteArray(), json.capacity());
+        public int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs) {
+            DirectBuffer json = (depth == Book.TOP_DEPTH ? topBooks : deepBooks).getEncoding(topicIndex);
+            connection.sendText(json.byteArray(), json.wrapAdjustment(), json.capacity());
             sentSinceCheck = true;
             return json.capacity();
         }

@@ -33,6 +33,7 @@ class SubscriberSessionTest {
     private final SimulatedProcess process = simulation.startProcess("relay");
     private final CountingSource source = new CountingSource();
     private final Conflator conflator = new Conflator(process.getLoop(), LISTINGS, source, new FeedLimits(2, 25));
+    private final EncodingCache encodings = new EncodingCache(conflator.getTopics(), topicIndex -> source.encodeBook());
 
     @ParameterizedTest
     @ValueSource(ints = {5, 50, 500})
@@ -41,7 +42,7 @@ class SubscriberSessionTest {
 
         for (int elapsedMs = 0; elapsedMs < 5_000; elapsedMs++) {
             runMillisecond(() -> {
-                SYMBOLS.forEach(symbol -> conflator.markChanged(symbol, 0));
+                SYMBOLS.forEach(this::markChanged);
                 reader.readBytes(bytesPerMs);
             });
             assertThat(reader.sentPosition - reader.readPosition).isLessThan(400L * bytesPerMs);
@@ -56,27 +57,26 @@ class SubscriberSessionTest {
         long hotSymbol = SYMBOLS.get(0);
         long quietSymbol = SYMBOLS.get(1);
         Runnable tradeHotSymbol = () -> {
-            conflator.markChanged(hotSymbol, 0);
+            markChanged(hotSymbol);
             reader.readBytes(5);
         };
         IntStream.range(0, 1_000).forEach(index -> runMillisecond(tradeHotSymbol));
 
         reader.sentSymbols.clear();
-        runMillisecond(() -> conflator.markChanged(quietSymbol, 0));
+        runMillisecond(() -> markChanged(quietSymbol));
         IntStream.range(0, 500).forEach(index -> runMillisecond(tradeHotSymbol));
 
         assertThat(reader.sentSymbols.subList(0, 2)).contains(quietSymbol);
     }
 
     @Test
-    void shouldReadAndEncodeAVersionOnceForAllSubscribers() {
+    void shouldEncodeAVersionOnceForAllSubscribers() {
         List<Reader> readers =
                 Stream.generate(() -> new Reader(SYMBOLS.get(0))).limit(5).toList();
 
-        runMillisecond(() -> conflator.markChanged(SYMBOLS.get(0), 0));
+        runMillisecond(() -> markChanged(SYMBOLS.get(0)));
 
         assertThat(readers).allMatch(reader -> reader.sentSymbols.size() == 2);
-        assertThat(source.readCount).isEqualTo(2);
         assertThat(source.encodeCount).isEqualTo(2);
     }
 
@@ -109,34 +109,36 @@ class SubscriberSessionTest {
         assertThat(conflator.reserveConnection()).isTrue();
     }
 
+    private void markChanged(long symbol) {
+        conflator.markChanged(SYMBOLS.indexOf(symbol), 0);
+    }
+
     private void runMillisecond(Runnable task) {
         process.execute(task);
         simulation.runFor(Duration.ofMillis(1));
     }
 
-    private final class CountingSource implements BookSource, BookTopic.Encoder {
+    private final class CountingSource implements BookSource {
         final List<Long> symbols = new ArrayList<>();
-        int readCount;
         int encodeCount;
 
         @Override
-        public void subscribe(long symbol) {
-            symbols.add(symbol);
-            conflator.markChanged(symbol, 0);
+        public void subscribe(int topicIndex) {
+            symbols.add(SYMBOLS.get(topicIndex));
+            conflator.markChanged(topicIndex, 0);
         }
 
         @Override
-        public void unsubscribe(long symbol) {
-            symbols.remove(symbol);
+        public void unsubscribe(int topicIndex) {
+            symbols.remove(SYMBOLS.get(topicIndex));
         }
 
         @Override
-        public void readBook(Book previous, Book target) {
-            readCount++;
+        public Book getBook(int topicIndex) {
+            return new Book(SYMBOLS.get(topicIndex));
         }
 
-        @Override
-        public DirectBuffer encode(Book previous, Book current) {
+        DirectBuffer encodeBook() {
             encodeCount++;
             return new UnsafeBuffer(new byte[UPDATE_LENGTH]);
         }
@@ -162,9 +164,9 @@ class SubscriberSessionTest {
         }
 
         @Override
-        public int sendBook(BookTopic topic, int depth, boolean hasPrevious, long changedSinceNs) {
-            sentSymbols.add(topic.getSymbol());
-            sentPosition += topic.getEncoding(source).capacity();
+        public int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs) {
+            sentSymbols.add(SYMBOLS.get(topicIndex));
+            sentPosition += encodings.getEncoding(topicIndex).capacity();
             return UPDATE_LENGTH;
         }
 

@@ -1,0 +1,72 @@
+package com.wakefield.wex.marketdata.conflation;
+
+import java.util.Arrays;
+import org.agrona.collections.Int2IntHashMap;
+
+/** One session's subscriptions, as rows of parallel arrays that a round scans in order. */
+final class SubscriptionTable {
+    static final int NO_ROW = -1;
+
+    /** The sent version of a subscription that waits for an image. */
+    static final long NO_VERSION = -1;
+
+    private static final int INITIAL_CAPACITY = 10;
+
+    private final Int2IntHashMap rowsByTopic = new Int2IntHashMap(NO_ROW);
+    private int[] topicIndexes = new int[INITIAL_CAPACITY];
+    private long[] sentVersions = new long[INITIAL_CAPACITY];
+    private long[] minSequences = new long[INITIAL_CAPACITY];
+    private int rowCount;
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    int findRow(int topicIndex) {
+        return rowsByTopic.get(topicIndex);
+    }
+
+    int getTopicIndex(int row) {
+        return topicIndexes[row];
+    }
+
+    long getSentVersion(int row) {
+        return sentVersions[row];
+    }
+
+    void setSentVersion(int row, long version) {
+        sentVersions[row] = version;
+    }
+
+    /** Images below this symbol sequence are withheld, because the subscriber got a newer one from another server. */
+    long getMinSequence(int row) {
+        return minSequences[row];
+    }
+
+    void requireImage(int row, long minSequence) {
+        sentVersions[row] = NO_VERSION;
+        minSequences[row] = minSequence;
+    }
+
+    /** Returns a new row, which the caller initializes with {@link #requireImage}. */
+    int addRow(int topicIndex) {
+        if (rowCount == topicIndexes.length) {
+            topicIndexes = Arrays.copyOf(topicIndexes, 2 * rowCount);
+            sentVersions = Arrays.copyOf(sentVersions, 2 * rowCount);
+            minSequences = Arrays.copyOf(minSequences, 2 * rowCount);
+        }
+        topicIndexes[rowCount] = topicIndex;
+        rowsByTopic.put(topicIndex, rowCount);
+        return rowCount++;
+    }
+
+    /** Replaces {@code row} with the last row. */
+    void removeRow(int row) {
+        rowCount--;
+        rowsByTopic.put(topicIndexes[rowCount], row);
+        rowsByTopic.remove(topicIndexes[row]);
+        topicIndexes[row] = topicIndexes[rowCount];
+        sentVersions[row] = sentVersions[rowCount];
+        minSequences[row] = minSequences[rowCount];
+    }
+}
