@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies a {@link CpuPlan} with Linux's {@code taskset}. The highest of the process's CPUs are dedicated, and the rest
+ * Applies a {@link CpuPlan} with Linux's {@code taskset}. Some of the process's CPUs are dedicated, and the rest
  * shared. Processes claim dedicated CPUs through lock files, so that no two event loops take the same one. Affinity
  * only affects latency, so a failure is logged and the process continues without it.
  */
@@ -40,7 +42,10 @@ public final class CpuAffinity implements AutoCloseable {
     public static CpuAffinity confineProcess(CpuPlan plan) {
         if (plan.dedicatedCpuCount() > 0) {
             try {
-                List<Integer> cpus = parseAllowedCpus(Files.readAllLines(Path.of("/proc/self/status")));
+                List<Integer> cpus =
+                        new ArrayList<>(parseAllowedCpus(Files.readAllLines(Path.of("/proc/self/status"))));
+                // Device interrupts usually go to the first or the last CPU, so both are among the shared ones.
+                Collections.rotate(cpus, 1);
                 int sharedCount = cpus.size() - plan.dedicatedCpuCount();
                 runTaskset("-apc", cpus.subList(0, sharedCount), "/proc/self");
                 return new CpuAffinity(cpus, cpus.subList(sharedCount, cpus.size()));
