@@ -20,6 +20,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class JournalFollower {
     private final String name;
     private final int tradingDay;
     private final Listener listener;
+    private final Timer checkTimer;
     private final List<ReplicaLink> links = new ArrayList<>();
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
     private final LogRecord entry = new LogRecord();
@@ -84,11 +86,25 @@ final class JournalFollower {
         }
         this.choiceIndex =
                 new FeedTopology(cluster).getPublishers(node.partition()).indexOf(node);
-        loop.createTimer(this::checkSource).scheduleRepeating(CHECK_INTERVAL_NS);
+        this.checkTimer = loop.createTimer(this::checkSource);
+        checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
     }
 
     boolean isCurrent() {
         return current;
+    }
+
+    /** Pauses or resumes reading from the present source. Entries that were already read are still delivered. */
+    void setReadEnabled(boolean enabled) {
+        if (source != null) {
+            source.connector.getConnection().setReadEnabled(enabled);
+        }
+    }
+
+    void close() {
+        checkTimer.cancel();
+        source = null;
+        links.forEach(link -> link.connector.close());
     }
 
     private void checkSource() {

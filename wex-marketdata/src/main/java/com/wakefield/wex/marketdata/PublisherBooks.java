@@ -13,6 +13,7 @@ import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.EventLoop;
@@ -37,6 +38,7 @@ final class PublisherBooks implements BookSource, AutoCloseable {
     // By topic, a bit set of the sides with an event since the last read. Walking a side is most of the cost of
     // publishing a book.
     private final byte[] changedSides;
+    private final OrderBookPrefetcher orderBookPrefetcher;
     private int publishedBookCount;
     private boolean current;
 
@@ -44,6 +46,7 @@ final class PublisherBooks implements BookSource, AutoCloseable {
         conflator = new Conflator(loop, listings, this, FeedLimits.DEFAULTS);
         topics = conflator.getTopics();
         orderBooks = new OrderBook[topics.getCount()];
+        orderBookPrefetcher = new OrderBookPrefetcher(topics, orderBooks);
         books = topics.createEmptyBooks();
         changedSides = new byte[topics.getCount()];
         Arrays.fill(changedSides, ALL_SIDES);
@@ -61,6 +64,10 @@ final class PublisherBooks implements BookSource, AutoCloseable {
     void setCurrent(boolean current) {
         this.current = current;
         engine.getBooks().forEach(book -> publishBook(book, book.getLastEventTimestampNs()));
+    }
+
+    void prefetchOrderBooks(LogRecord entry) {
+        orderBookPrefetcher.prefetchEntry(entry);
     }
 
     /** Publishes the books that were listed since the last call, which no report announces. */

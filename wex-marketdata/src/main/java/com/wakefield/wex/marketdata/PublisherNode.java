@@ -54,11 +54,10 @@ public final class PublisherNode implements Node {
 
         @Override
         public void onEntry(LogRecord entry) {
+            books.prefetchOrderBooks(entry);
             itchFeed.applyEntry(entry);
             books.publishNewListings();
-            if (checkpointer.isDue(entry.getEndPosition())) {
-                checkpointer.saveState(new JournalCursor(entry.getEpoch(), entry.getEndPosition()));
-            }
+            checkpointer.onEntryApplied(entry);
         }
 
         @Override

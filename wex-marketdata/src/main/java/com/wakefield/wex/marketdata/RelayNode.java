@@ -43,9 +43,6 @@ import org.slf4j.LoggerFactory;
 public final class RelayNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
 
-    /** Only the first tier conflates by time. Later tiers forward each batch at once, so depth adds little delay. */
-    private static final int FIRST_TIER_INTERVAL_MS = 10;
-
     /**
      * The silence timeout is shorter than a subscriber's, because the reconnection delay and the subscriber's
      * conflation interval come on top of it, and the sum must stay within the one-second catch-up limit.
@@ -96,7 +93,7 @@ public final class RelayNode implements Node {
     }
 
     private static FeedOptions createLinkOptions(ClusterConfig cluster, NodeConfig node, List<Endpoint> parents) {
-        Conflation conflation = new Conflation(Book.MAX_DEPTH, node.tier() == 1 ? FIRST_TIER_INTERVAL_MS : 0);
+        Conflation conflation = new Conflation(Book.MAX_DEPTH, node.tier() == 1 ? Conflator.PUBLISHER_INTERVAL_MS : 0);
         return new FeedOptions(parents, cluster.getNodeCredentials(node), cluster.tradingDay(), conflation, FAILOVER);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.DiskFile;
 import java.util.List;
@@ -84,6 +85,23 @@ class PublisherNodeTest {
         assertThat(restartAlone()).isGreaterThan(feed.partition.getEndPosition() / 2);
     }
 
+    @Test
+    void shouldCheckpointALargeStateByReplayingTheJournal() {
+        for (int index = 0; index < Checkpointer.MAX_COPIED_ORDER_COUNT + 1; index++) {
+            enterRestingOrder(index);
+        }
+        long largeStatePosition = feed.partition.getEndPosition();
+        IntStream.range(0, 5_000).forEach(this::enterRestingOrder);
+        feed.runFor(5_000);
+
+        feed.getProcess(PUBLISHER).getHost().losePower();
+        startWithOneReplica();
+        feed.runFor(900);
+
+        assertThat(feed.getReplica(0).getLastSubscribedPosition()).isGreaterThan(largeStatePosition);
+        feed.subscribeToAll(0, 10, 0);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"checkpoint", "itch.log"})
     void shouldReplayTheWholeJournalIfAFileIsTruncated(String fileName) {
@@ -99,13 +117,22 @@ class PublisherNodeTest {
 
     /** Restarts the publisher with one replica and no standby, verifies its books, and returns its start position. */
     private long restartAlone() {
+        startWithOneReplica();
+        feed.tradeFor(2_000);
+        feed.subscribeToAll(0, 10, 0);
+        return feed.getReplica(0).getLastSubscribedPosition();
+    }
+
+    private void startWithOneReplica() {
         Stream.of("publisher-0-1", "replica-0-1", "replica-0-2")
                 .map(feed::getProcess)
                 .forEach(SimulatedProcess::crash);
         feed.startNode(PUBLISHER);
-        feed.tradeFor(2_000);
-        feed.subscribeToAll(0, 10, 0);
-        return feed.getReplica(0).getLastSubscribedPosition();
+    }
+
+    private void enterRestingOrder(int index) {
+        feed.partition.enterOrder(
+                TestClusters.SYMBOLS.get(index % TestClusters.SYMBOLS.size()), Side.BUY, 100, 100_000);
     }
 
     private List<Integer> getSubscriberCounts() {

@@ -10,6 +10,9 @@ import java.util.Set;
 
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
+    /** The interval at which first-tier relays subscribe. Later tiers forward at once, so depth adds little delay. */
+    public static final int PUBLISHER_INTERVAL_MS = 20;
+
     private final EventLoop loop;
     private final FeedLimits limits;
     private final BookTopics topics;

@@ -16,14 +16,18 @@ import java.util.Map;
  */
 final class RoundScheduler {
     /** Sessions with intervals up to this length have one phase, so that they share differences. */
-    static final int PHASE_SPACING_MS = 10;
+    private static final int PHASE_SPACING_MS = Conflator.PUBLISHER_INTERVAL_MS;
 
     /** The time that a publisher's round takes to reach a relay. Rounds that start then send the newest books. */
-    private static final int PHASE_OFFSET_MS = 3;
+    private static final int PHASE_OFFSET_MS = 8;
 
     private final EventLoop loop;
     private final Map<Schedule, Group> groups = new HashMap<>();
     private final ArrayDeque<Group> idleGroups = new ArrayDeque<>();
+
+    /** Phases refer to the wall clock, so that they agree between machines. */
+    private final long wallClockOffsetNs;
+
     private long addedSessionCount;
     private long earliestShortRoundNs;
 
@@ -31,6 +35,8 @@ final class RoundScheduler {
 
     RoundScheduler(EventLoop loop) {
         this.loop = loop;
+        this.wallClockOffsetNs =
+                loop.getClock().getWallClockNs() - loop.getClock().getMonotonicNs();
     }
 
     Group addSession(SubscriberSession session, int intervalMs) {
@@ -75,7 +81,8 @@ final class RoundScheduler {
         private void scheduleRound() {
             long intervalNs = Math.max(1, MILLISECONDS.toNanos(schedule.intervalMs()));
             long earliestNs = hasShortInterval() ? Math.max(earliestShortRoundNs, loop.getNowNs()) : loop.getNowNs();
-            long elapsedNs = Math.floorMod(earliestNs - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs);
+            long elapsedNs = Math.floorMod(
+                    earliestNs + wallClockOffsetNs - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs);
             timer.schedule(earliestNs + intervalNs - elapsedNs - loop.getNowNs());
         }
 

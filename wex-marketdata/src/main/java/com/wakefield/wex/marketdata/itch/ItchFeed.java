@@ -55,7 +55,7 @@ public final class ItchFeed implements AutoCloseable {
         }
     }
 
-    /** Returns whether the stored messages reach {@code position}. */
+    /** Returns whether the stored messages reach {@code position}. Any thread may call this. */
     public boolean canResumeAt(ItchPosition position) {
         return log.canResumeAt(position);
     }
