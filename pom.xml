@@ -30,6 +30,7 @@
     <module>wex-marketdata</module>
     <module>wex-server</module>
     <module>wex-cli</module>
+    <module>wex-examples</module>
     <module>wex-simulator</module>
     <module>wex-system-tests</module>
     <module>wex-benchmarks</module>
@@ -250,6 +251,36 @@
                 <version>12.3.1</version>
               </dependency>
             </dependencies>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- Maven cannot fetch ShellCheck, so scripts are linted where it is installed. .ci/run installs it. -->
+    <profile>
+      <id>lint-shell</id>
+      <activation>
+        <file>
+          <exists>/usr/bin/shellcheck</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <inherited>false</inherited>
+            <executions>
+              <execution>
+                <phase>verify</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${project.basedir}/config/lint-shell</executable>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
         </plugins>
       </build>

@@ -82,7 +82,7 @@ public final class NodeServer {
                 nodeConfig.getEndpoint(Service.HTTP), monitor::getHealth, () -> LatencyReport.create(loop));
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
         if (config.settings().warmUp() && spinNs > 0) {
-            OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config);
+            LOG.info("warmed up with {} reports", OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
         Node node = createNode(loop, new FileSystemDisk(dataDirectory), config);
         monitor.startSampling(node);

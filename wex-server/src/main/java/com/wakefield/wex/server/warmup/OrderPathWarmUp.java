@@ -75,20 +75,24 @@ public final class OrderPathWarmUp {
                 Long.toHexString(random.nextLong()));
     }
 
-    /** Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile. */
-    public static void run(Path directory, ClusterConfig realConfig) {
+    /**
+     * Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile.
+     *
+     * @return the number of reports that the private exchange delivered
+     */
+    public static long run(Path directory, ClusterConfig realConfig) {
         PrintStream log = System.err;
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         IoUtil.delete(directory.toFile(), false);
         try {
-            new OrderPathWarmUp(directory, realConfig).runRounds();
+            return new OrderPathWarmUp(directory, realConfig).runRounds();
         } finally {
             System.setErr(log);
             IoUtil.delete(directory.toFile(), true);
         }
     }
 
-    private void runRounds() {
+    private long runRounds() {
         try (EventLoop clientLoop = createLoop()) {
             config.nodes().forEach(node -> nodes.add(startNode(node)));
             WarmUpTraffic traffic = new WarmUpTraffic(clientLoop, config);
@@ -103,6 +107,7 @@ public final class OrderPathWarmUp {
                     runNodes();
                 }
             }
+            return traffic.getReportCount();
         } finally {
             CloseHelper.closeAll(nodes);
         }

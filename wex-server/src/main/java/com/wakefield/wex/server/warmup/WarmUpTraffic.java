@@ -34,6 +34,7 @@ final class WarmUpTraffic {
     private final List<Listing> listings;
     private final @Nullable SentOrder[] recentOrders = new SentOrder[RECENT_ORDER_COUNT];
     private long orderId;
+    private long reportCount;
 
     private record SentOrder(TradingSession session, long firstOrderId, long symbol, int price) {}
 
@@ -43,8 +44,12 @@ final class WarmUpTraffic {
         for (Account account : config.getAccounts(AccessProtocol.NATIVE)) {
             Endpoint gateway = gateways.get(account.session() % gateways.size()).getEndpoint(Service.ORDER);
             SessionOptions options = new SessionOptions(List.of(gateway), account.credentials(), config.tradingDay());
-            sessions.add(new TradingSession(loop, options, report -> {}));
+            sessions.add(new TradingSession(loop, options, report -> reportCount++));
         }
+    }
+
+    long getReportCount() {
+        return reportCount;
     }
 
     /** Sends a few requests, and now and then more than the gateway has credit for. Returns how many. */

@@ -1,3 +1,5 @@
+package com.wakefield.wex.examples;
+
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.protocol.Prices;

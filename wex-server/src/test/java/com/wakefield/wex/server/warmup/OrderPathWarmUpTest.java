@@ -1,0 +1,26 @@
+package com.wakefield.wex.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OrderPathWarmUpTest {
+    @Test
+    void shouldTradePrivatelyAndLeaveNoFiles(@TempDir Path dataDirectory) {
+        ClusterConfig config =
+                new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
+        PrintStream log = System.err;
+
+        long reportCount = OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config);
+
+        assertThat(reportCount).isPositive();
+        assertThat(dataDirectory).isEmptyDirectory();
+        assertThat(System.err).isSameAs(log);
+    }
+}
