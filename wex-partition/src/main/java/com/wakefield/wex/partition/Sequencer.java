@@ -28,7 +28,7 @@ final class Sequencer {
     private static final int PROGRESS_LENGTH = Frame.HEADER_LENGTH + LinkProgressInputEncoder.BLOCK_LENGTH;
 
     /** Bounds how long mass cancels can delay other inputs in each replication round trip. */
-    private static final int MASS_CANCEL_STEPS_PER_ENTRY = 4;
+    private static final int MASS_CANCEL_STEPS_PER_ENTRY = 2;
 
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
