@@ -68,5 +68,5 @@ Notes on the surprises:
 - Native epoll or io_uring. Entering the kernel and the JDK's layers are under 10% of a gateway's profile. The rest is the TCP
   stack and cache lines moving between cores, which batching system calls does not remove.
 - Running each load thread on its gateway's core. It would keep the socket's memory in one cache, but no real member can do it.
-- Another collector. Nodes run no collection during a surge. JDK 25 replayed a journal no faster than 17 beyond the noise
-  (509-812 against 798-867 ns per input).
+- Another collector. Nodes run no collection during a surge. JDK 25 may be faster: in one replay of a journal it took
+  509-812 ns per input against 798-867 on 17.
