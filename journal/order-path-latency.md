@@ -30,8 +30,8 @@ A gateway's iteration of length T serves the sessions that sent during T. With Z
 `a (ln(600 / a) + 0.42)` sockets over all gateways, where `a = 215,000 × T`. At 12 µs a socket and 9 gateways, plus links and
 routing, the fixed point is T ≈ 0.35-0.4 ms. An order waits for four such iterations (client and gateway, each way), each 0.75 T on
 average and up to 1.5 T, and spends about 0.3 ms in its partition. So the roofline for **p50 is about 1.4 ms and for p99 about
-2.4 ms**. The 1 ms goal needs T below 0.15 ms, which takes about 15 gateways and 15 client threads: more cores than the machine has.
-A first estimate with 4.5 µs a system call gave T = 0.1 ms, and was wrong.
+2.4 ms**. At that cost the 1 ms goal would take about 15 gateways and 15 client threads: more cores than the machine has.
+On a quiet host a socket costs about 7 µs, T is about 0.15 ms with 8 gateways, and the same model gives p50 0.7 ms and p99 1.2 ms.
 
 ## What was tried, in order
 
@@ -49,6 +49,7 @@ A first estimate with 4.5 µs a system call gave T = 0.1 ms, and was wrong.
 | 11 gateways instead of 9 (no room is left for market data) | p50 1.7 ms (with subscribers) | p50 0.93 ms, p99 3.4 ms | no |
 | 3 partitions and 9 gateways (likewise) | | p50 1.0 ms, p99 2.1 ms | no |
 | 4 partitions, before pinning | | p50 8 ms to 1.4 s: more polling threads than free cores | no |
+| 8 gateways instead of 9, so 10 CPUs are shared instead of 8 (with subscribers) | shared CPUs never idle: p99 14 ms, feeds 5 s stale | p50 0.57 ms, p99 1.35 ms, feeds 131 ms; the host was quieter too | default |
 | Defer journal compression during a surge | 1.0-1.9 cores | 0, but 0.2-1.3 cores fill new segments | yes |
 
 Notes on the surprises:

@@ -29,8 +29,8 @@ public record NodeCounts(int partitions, int gateways, int publishersPerPartitio
     /** Returns the counts for a cluster that shares one machine with its clients. */
     public static NodeCounts forCores(int coreCount) {
         int copyCount = coreCount < 8 ? 1 : 2;
-        // Replicas take 6 cores, and market data and disk threads 8. Gateways and their clients split the rest.
-        return new NodeCounts(2, Math.max(2, Math.min(16, (coreCount - 14) / 2)), copyCount, List.of(copyCount));
+        // Replicas take 6 cores, and market data and disk threads 10. Gateways and their clients split the rest.
+        return new NodeCounts(2, Math.max(2, Math.min(16, (coreCount - 16) / 2)), copyCount, List.of(copyCount));
     }
 
     /** Returns the counts for small machines, of which a partition with its share of the other nodes takes eight. */
