@@ -53,3 +53,28 @@ at the full surge. `benchmarks/itch` gave no figure at that rate in two runs, be
 With 5,000 subscribers, half of an edge relay's samples are in `write`. With 1,250, system calls take a third, and most of the rest goes to
 upstream updates: a quiet symbol arrives up to 100 times a second although its one or two subscribers need 10 or 20. The next step is to
 request each symbol from upstream only just before a round that needs it.
+
+## Versions in flat arrays
+
+This replaces the clean lists, and only relays get differences now. Profiles showed dependent cache misses: symbol lookups had 13% of a
+relay's samples, marking 11%, and the timer heap 4%. A change now increments a version, and a round compares versions and prefetches 16
+books at a time. Sessions share timers, and a subscriber without a backlog is pinged every 350 ms instead of 140 ms. These went in
+together. The 20 ms link, with rounds timed to follow it, came second.
+
+All are single runs on 16 cores. In the first two the order path was overloaded and threads waited for cores, so only their CPU shares
+are roughly comparable. The last two have another setup, so the 20 ms link's own gain is not measured.
+
+| Version | Setup | Active / standby publisher | Relay | Subscriber threads | Staleness p50 / p99 |
+|---|---|---|---|---|---|
+| Before | 2 partitions, 1.06M/s achieved, 2 relays, 2,500 subscribers | 87-97% / 46-54% | 82-94% | 99% | 280 / 2,045 ms |
+| Flat arrays | the same, 1.12M/s achieved | 72-76% / 51-57% | 59-65% | 69% | 187 / 2,789 ms |
+| 20 ms link | 1 partition, 750k/s, 2,000 symbols, 1 relay, 1,250 subscribers | 91% / 57% | 52% | 51% | 112 / 134 ms |
+| Phase offset 11 ms instead of 8, reverted | the same; clean check | 88% / 58% | 53% | 54% | 116 / 139 ms |
+
+Another run of the third row, under the profiler, had a p99 of 676 ms: a publisher stopped being current at the start of the peak.
+Publishers and relays have no warm-up, and their compilers take 1 to 4 cores for the first 3 s of a run.
+
+The roofline of a relay is its writes: at the measured 15-17 µs each, 1,250 subscribers need 20% of a core and 5,000 need 80%.
+Decoding upstream updates takes about as much as the writes of 1,250. Not built: requesting ten levels only for the symbols that have a
+ten-level subscriber, and requesting a symbol only before a round that needs it (by arithmetic a third of the updates at 1,250
+subscribers per relay, but three quarters at 5,000).

@@ -48,3 +48,19 @@ at 54-61%, nearly all of it in the matcher. Reserving the matcher's memory at st
 That run also showed that "current" was defined wrongly, as having been exactly at the end of the journal within 750 ms. Publishers
 flapped between current and stale although no healthy subscriber was more than 651 ms behind. The follower now measures how long it takes
 to reach a saved position that it was told of.
+
+## Large checkpoints moved to a worker
+
+Copying the matcher follows two lists per order, so by arithmetic (250 ns per dependent cache miss) 2 million orders pause the
+loop for a second. Both publishers of a partition would pause at the same position, so failover could not hide it.
+
+- A second matcher that runs all the time doubles the CPU time during a surge. Not built.
+- Staggered pauses with a handover to the standby disconnect ITCH readers, and need a standby. Not built.
+- Chosen: above 20,000 orders, a worker loads the previous checkpoint and reads the journal again from a replica, after the surge.
+  It is tested in simulation; its duration was not measured.
+
+A GLIMPSE snapshot is still built on the loop, at one dependent miss per order: about 0.5 s for 2 million, also not measured.
+
+`Matcher.getBookView` had 13-16% of a standby's samples, because the matcher does not prefetch the views that only a `BookListener`
+uses. A pass over each entry's symbols cut that to 3% but takes 11% itself. So a standby gains nothing, and an active publisher
+only the symbol lookup of its reports. Prefetching the view in `RequestPrefetcher` would be cheaper.
