@@ -32,3 +32,89 @@ the latency, also with the small book, so the single generator thread saturates 
 |---|---|---|---|---|---|---|
 | kill-primary | 53.5 | 1,493 | 8,751 | 23,722 | FEED_CATCH_UP alone failed (1,279 ms) | 22.7 |
 | freeze-primary | 50.0 | 1,459 | 8,303 | 21,154 | FEED_CATCH_UP alone failed (1,088 ms) | 13.8 |
+
+## Sitting 2: 0d1f4bf
+
+| System | Rate | p50 | p90 | p99 | p99.9 | p99.99 | max | Send lag p99 | Busy | Took effect /s | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| partition | 1.0M | 356 | 1,134 | 38,207 | 53,695 | 54,719 | 55,103 | 35,071 | 0 | 999,719 | 7.1 |
+| partition | 1.5M | 3,559 | 42,879 | inf | inf | inf | inf | 66,943 | 164,162 | 1,477,634 | 7.8 |
+| `SESSIONS=4` | 1.5M | 828 | 4,935 | inf | inf | inf | inf | 13,407 | 161,333 | 1,479,611 | 11.1 |
+| `SESSIONS=4` | 2.0M | 3,163 | 18,751 | inf | inf | inf | inf | 6,579 | 1,298,854 | 1,836,242 | 12.5 |
+| Aeron | 1.0M | 81 | 135 | 2,290 | 10,199 | 12,083 | 12,575 | | | | 22.1 |
+| Aeron | 1.5M | 96 | 181 | 11,428 | 17,990 | 19,317 | 19,562 | | | | 22.1 |
+| Aeron | 2.0M | 128 | 1,743 | 31,408 | 46,334 | 49,676 | 50,201 | | | | 21.8 |
+
+All four checks were clean. vCPU wait: wex 44.0, Aeron 26.2. With four sessions the median send lag is 18 µs and 8% of
+2.0M/s still gets `busy`, so the generator is not the only limit.
+
+Aeron's last rate was 1.5M/s with `--kill-leader --fast-failover`: gap 3,070 ms, 30,203 messages unanswered.
+
+One more partition run at 1.5M/s was for diagnosis: JFR on the generator, no check, vCPU wait 1.4. Starting JFR disturbed
+it (p50 3,107, p99 251,135, send lag p99 246,655, 93,609 busy). The generator's profile had no dominant method. The nodes'
+`/latency` pages over 5 s of it:
+
+| Stage | Count | p50 | p99 | p99.9 | max |
+|---|---|---|---|---|---|
+| match-input, primary | 121,265 | 0.1 | 13.9 | 22.8 | 154.6 |
+| match-input, backup 1 | 121,364 | 0.1 | 18.4 | 22.9 | 99.3 |
+| match-input, backup 2 | 121,364 | 0.1 | 14.8 | 22.9 | 68.6 |
+| match, primary | 28,089 | 69.1 | 260.1 | 319.5 | 1,048.6 |
+| replication, primary | 13,581 | 102.4 | 708.6 | 1,122.3 | 1,941.5 |
+| queue, gateway | 1,003,961 | 3,162.1 | 5,832.7 | 6,848.5 | 7,700.5 |
+| partition, gateway | 9,145 | 325.6 | 4,063.2 | 8,388.6 | 11,665.4 |
+
+`LOAD_OPTIONS="--resting-orders 2000000" benchmarks/failover wipe-backup 1500000 12`, vCPU wait 60.7: gap 22.8 ms, p50 2,467,
+p99 inf, 205,501 busy, FEED_CATCH_UP alone failed (1,409 ms). The failed check suppressed `recovery_ms`; by the progress
+lines the replica took 10 to 12 s and became a copy only after the peak. This is not a valid P6 run: the script did not
+count the 4 s preload, so the fault came 2 to 3 s before the peak.
+
+`benchmarks/matcher -f 1 -wi 2 -w 1 -i 3 -r 1 -p inputsPerEntry=32 -p scenario=ONE_BOOK_1K,PARTITION_2M -p seed=SEED`, in ns
+per command. The three JVMs and one of `matcher-extremes` (output not collected) ran at once on 8 CPUs each; vCPU wait 0.1.
+
+| Seed | 1,000 orders: exchange-core | wex | Speedup | 2 million: exchange-core | wex | Speedup |
+|---|---|---|---|---|---|---|
+| 11535 | 107.9 | 97.9 | 1.10 | 1,067.3 | 241.8 | 4.41 |
+| 32126 | 102.9 | 106.8 | 0.96 | 964.1 | 241.5 | 3.99 |
+| 2735 | 105.5 | 107.2 | 0.98 | 932.3 | 258.1 | 3.61 |
+
+## Sitting 3: a106b64
+
+| System | Rate | p50 | p90 | p99 | p99.9 | p99.99 | max | Send lag p99 | Busy | Took effect /s | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| partition | 0.5M | 173 | 248 | 527 | 6,555 | 8,679 | 9,423 | 57 | 0 | 499,947 | 5.9 |
+| partition | 1.0M | 330 | 538 | 6,091 | 8,719 | 9,495 | 9,879 | 831 | 0 | 1,000,475 | 7.0 |
+| Aeron | 0.5M | 86 | 135 | 3,908 | 9,052 | 11,256 | 11,731 | | | | 22.1 |
+| Aeron | 1.0M | 93 | 222 | 7,119 | 17,089 | 20,169 | 20,840 | | | | 21.9 |
+
+Both checks were clean. vCPU wait was 99.3 over the four rows together, so the tails say little about either system.
+
+| Surge to 1.5M/s, 12 s | Gap ms | p50 | p99 | Send lag p99 | Busy | Staleness p50 ms | Catch-up ms | vCPU wait |
+|---|---|---|---|---|---|---|---|---|
+| `benchmarks/failover kill-backup` | 13.0 | 1,699 | 14,127 | 1,000 | 25,616 | 2,094 | 2,821 | 26.1 for both |
+| `benchmarks/failover freeze-backup` | 9.5 | 1,226 | 11,495 | 815 | 3,867 | 131 | 1,072 | |
+| `benchmarks/surge`, `--hot-symbol-rate 160000` | 131.4 | 12,815 | inf | 740,351 | 2,028,199 | 297 | 2,158 | 72.2 |
+| `benchmarks/surge`, `--flood-rate 500000` | 14.8 | 3,353 | inf | 260,863 | 599,924 | 2,195 | 2,475 | 23.6 |
+
+All four failed FEED_CATCH_UP and no other promise. No request was unanswered and no cancel refused. With the hot symbol
+1,265,985/s were acknowledged; with the flood, 1,463,761/s of the other sessions' 1.5M/s.
+
+`benchmarks/login-storm`, vCPU wait 6.3, clean: gap 5.5 ms; the trading sessions' p50 164, p99 1,551, p99.9 35,615,
+max 57,855, worst second's p99 37,663, no `busy`. There was no control run with one login.
+
+`benchmarks/matcher-extremes --reserve`, vCPU wait 0.01:
+
+| Case | Inputs | p50 | p99.99 | max | Over 200 µs | Heap bytes allocated |
+|---|---|---|---|---|---|---|
+| empty input | 4,000,000 | 0.03 | 0.3 | 62.1 | 0 | 0 |
+| grow 2,000 books, 600 sessions | 2,000,000 | 0.48 | 34.8 | 621.1 | 1 | 9,520 |
+| grow 2,000 books, 2,400 sessions | 2,000,000 | 0.50 | 41.0 | 129.0 | 0 | 9,520 |
+| grow one level | 1,000,000 | 0.08 | 1.1 | 67.3 | 0 | 4,208 |
+| grow one level, IDs 2^32 apart | 1,000,000 | 0.20 | 5.3 | 87.7 | 0 | 4,208 |
+| grow 1M levels, ascending | 1,000,000 | 0.11 | 4.2 | 91.9 | 0 | 8,992 |
+| grow 1M sparse levels, descending | 1,000,000 | 0.11 | 9.8 | 77.0 | 0 | 8,992 |
+| grow 1M random levels | 1,000,000 | 0.31 | 39.5 | 259.3 | 2 | 10,560 |
+| mass cancel of 1M orders, per step | 3,907 | 68.93 | 354.3 | 354.3 | 1 | 56 |
+| sweep of 5,000 levels | 200 | 1,729.54 | 2,402.3 | 2,402.3 | 200 | 0 |
+
+Not measured in these sittings: the overload profile (P7), match-input during a surge, and repeats of any fault.
