@@ -118,3 +118,5 @@ max 57,855, worst second's p99 37,663, no `busy`. There was no control run with 
 | sweep of 5,000 levels | 200 | 1,729.54 | 2,402.3 | 2,402.3 | 200 | 0 |
 
 Not measured in these sittings: the overload profile (P7), match-input during a surge, and repeats of any fault.
+
+The files in docs/plots hold sitting 1, which had the least vCPU wait and all four rates for both systems.
