@@ -9,13 +9,12 @@ import com.wakefield.wex.protocol.Symbols;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -42,6 +41,7 @@ final class FeedDigester implements HistoryListener {
     }
 
     List<FeedDigest> buildDigests() {
+        subscribers.values().forEach(subscriber -> subscriber.endCatchUps(CatchUp.NONE));
         int groupSize = (int) (1 + bookCount / TARGET_GROUP_COUNT);
         return feeds.values().stream().map(feed -> feed.buildDigest(groupSize)).toList();
     }
@@ -60,6 +60,8 @@ final class FeedDigester implements HistoryListener {
             findings.addViolation(
                     Promise.FEED_ORDER,
                     describeBook(subscriber, symbol, symbolSequence) + " after " + subscription.symbolSequence);
+        } else if (symbolSequence > subscription.symbolSequence) {
+            subscription.endCatchUps(timeNs, symbolSequence);
         }
         subscription.symbolSequence = symbolSequence;
 
@@ -84,12 +86,17 @@ final class FeedDigester implements HistoryListener {
         expireDeadlines(timeNs);
         Subscriber stopped = getSubscriber(subscriber);
         stopped.reading = false;
+        stopped.stopTimeNs = timeNs;
         stopped.stopCount++;
     }
 
     @Override
     public void onReadingResumed(int subscriber, long timeNs) {
         Subscriber resumed = getSubscriber(subscriber);
+        if (!resumed.reading) {
+            // Only a pause that a new deadline follows ends a catch-up. The final disconnect does not.
+            resumed.endCatchUps(resumed.stopTimeNs);
+        }
         resumed.reading = true;
         resumed.resumeTimeNs = timeNs;
         addDeadline(resumed, timeNs);
@@ -113,7 +120,7 @@ final class FeedDigester implements HistoryListener {
         while (!deadlines.isEmpty() && deadlines.element().deadlineNs() < timeNs) {
             Deadline deadline = deadlines.remove();
             if (deadline.stopCount() == deadline.subscriber().stopCount) {
-                deadline.subscriber().recordCatchUps(deadline.startNs());
+                deadline.subscriber().recordCatchUps(deadline.startNs(), deadline.deadlineNs() - deadline.startNs());
             }
         }
     }
@@ -142,6 +149,7 @@ final class FeedDigester implements HistoryListener {
         final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
         boolean reading = true;
         int stopCount;
+        long stopTimeNs;
         long resumeTimeNs = Long.MIN_VALUE;
         long allowanceNs;
 
@@ -149,41 +157,57 @@ final class FeedDigester implements HistoryListener {
             this.id = id;
         }
 
-        void recordCatchUps(long startNs) {
+        void recordCatchUps(long startNs, long limitNs) {
             for (Subscription subscription : subscriptions.values()) {
                 if (subscription.startNs <= startNs) {
-                    subscription.feed.addCatchUp(new CatchUp(id, subscription.symbolSequence, startNs));
+                    subscription.unfinishedCatchUps.add(
+                            CatchUp.createUnfinished(id, subscription.symbolSequence, startNs, limitNs));
                 }
             }
+        }
+
+        void endCatchUps(long endNs) {
+            subscriptions.values().forEach(subscription -> subscription.endCatchUps(endNs, CatchUp.NONE));
         }
     }
 
     private static final class Subscription {
         final SymbolFeed feed;
         final long startNs;
+        final List<CatchUp> unfinishedCatchUps = new ArrayList<>();
         long symbolSequence;
 
         Subscription(SymbolFeed feed, long startNs) {
             this.feed = feed;
             this.startNs = startNs;
         }
+
+        void endCatchUps(long endNs, long nextSequence) {
+            for (CatchUp catchUp : unfinishedCatchUps) {
+                feed.addCatchUp(catchUp.withEnd(endNs, nextSequence));
+            }
+            unfinishedCatchUps.clear();
+        }
     }
+
+    private record CatchUpKey(long symbolSequence, long startNs, long limitNs) {}
 
     private static final class SymbolFeed {
         final long symbol;
         final Int2ObjectHashMap<Long2LongHashMap> digestsByDepth = new Int2ObjectHashMap<>();
-        final Map<Long, CatchUp> catchUpsBySequence = new TreeMap<>();
+        final Map<CatchUpKey, CatchUp> catchUps = new LinkedHashMap<>();
 
         SymbolFeed(long symbol) {
             this.symbol = symbol;
         }
 
-        /** Of the catch-ups that ended with the same book, keeps the one that began last, which is the strictest. */
+        /** Of the catch-ups with the same book and deadline, keeps the latest end and the oldest next book. */
         void addCatchUp(CatchUp catchUp) {
-            catchUpsBySequence.merge(
-                    catchUp.symbolSequence(),
-                    catchUp,
-                    BinaryOperator.maxBy(Comparator.comparingLong(CatchUp::startNs)));
+            CatchUpKey key = new CatchUpKey(catchUp.symbolSequence(), catchUp.startNs(), catchUp.limitNs());
+            catchUps.merge(key, catchUp, (first, second) -> {
+                CatchUp latest = first.endNs() >= second.endNs() ? first : second;
+                return latest.withEnd(latest.endNs(), Math.min(first.nextSequence(), second.nextSequence()));
+            });
         }
 
         FeedDigest buildDigest(int groupSize) {
@@ -202,7 +226,7 @@ final class FeedDigester implements HistoryListener {
                     groups.add(new BookGroup(depth, group, digestSum));
                 }
             });
-            return new FeedDigest(symbol, groups, List.copyOf(catchUpsBySequence.values()));
+            return new FeedDigest(symbol, groups, List.copyOf(catchUps.values()));
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 /** Compares what subscribers saw of one symbol with the reference book, as a replay advances that book. */
 final class FeedVerifier {
     private final ReferenceBook book;
+    private final PartitionOutages outages;
     private final Findings findings;
     private final Queue<GroupCursor> cursors =
             new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.symbolSequence));
@@ -27,8 +28,9 @@ final class FeedVerifier {
     private long nextSequence;
 
     /** Starts at an empty {@code book}. */
-    FeedVerifier(ReferenceBook book, List<FeedDigest> feeds, Findings findings) {
+    FeedVerifier(ReferenceBook book, List<FeedDigest> feeds, PartitionOutages outages, Findings findings) {
         this.book = book;
+        this.outages = outages;
         this.findings = findings;
         for (FeedDigest feed : feeds) {
             feed.bookGroups().forEach(group -> cursors.add(new GroupCursor(group)));
@@ -86,7 +88,14 @@ final class FeedVerifier {
     private void checkCatchUps(long timestampNs) {
         while (!catchUps.isEmpty() && catchUps.element().symbolSequence() < book.getSymbolSequence()) {
             CatchUp catchUp = catchUps.remove();
-            if (timestampNs < catchUp.startNs()) {
+            if (timestampNs >= catchUp.startNs()) {
+                continue;
+            }
+            if (catchUp.endNs() <= outages.computeDeadlineNs(catchUp)) {
+                // The next book met a postponed deadline, so it must have every event from before the start.
+                catchUps.add(CatchUp.createUnfinished(
+                        catchUp.subscriber(), catchUp.nextSequence(), catchUp.startNs(), catchUp.limitNs()));
+            } else {
                 findings.addViolation(
                         Promise.FEED_CATCH_UP,
                         "subscriber " + catchUp.subscriber() + " still had " + Symbols.decode(book.getSymbol())

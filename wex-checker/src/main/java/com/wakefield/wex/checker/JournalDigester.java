@@ -31,6 +31,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** Replays one replica's journal through the reference book: digests the reports and checks the recorded feeds. */
 final class JournalDigester {
     private final JournalScan scan;
+    private final PartitionOutages outages;
 
     /** Journals that should be prefixes of this one, by their last entry. */
     private final Map<EntrySample, List<JournalScan>> pendingPrefixes;
@@ -48,8 +49,9 @@ final class JournalDigester {
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
 
     /** The replay checks the feeds of {@code histories}, and adds checkpoints where their streams start and end. */
-    private JournalDigester(ReplicaJournal journal, List<JournalScan> prefixes, List<HistoryDigest> histories) {
-        this.scan = new JournalScan(journal);
+    private JournalDigester(JournalScan finishedScan, List<JournalScan> prefixes, List<HistoryDigest> histories) {
+        this.scan = new JournalScan(finishedScan.getJournal());
+        this.outages = finishedScan.getOutages();
         this.pendingPrefixes = prefixes.stream()
                 .collect(Collectors.groupingBy(JournalScan::getLastEntry, LinkedHashMap::new, Collectors.toList()));
         this.histories = histories;
@@ -83,8 +85,7 @@ final class JournalDigester {
         }
         List<List<JournalDigest>> digests = Futures.mapInParallel(
                 groups,
-                group -> new JournalDigester(group.get(0).getJournal(), group.subList(1, group.size()), histories)
-                        .replayJournal(),
+                group -> new JournalDigester(group.get(0), group.subList(1, group.size()), histories).replayJournal(),
                 executor);
         return digests.stream().flatMap(List::stream).toList();
     }
@@ -99,8 +100,8 @@ final class JournalDigester {
         // The checksums of these journals show that they are not prefixes after all.
         pendingPrefixes.values().stream()
                 .flatMap(List::stream)
-                .forEach(diverged -> digests.addAll(
-                        new JournalDigester(diverged.getJournal(), List.of(), histories).replayJournal()));
+                .forEach(diverged ->
+                        digests.addAll(new JournalDigester(diverged, List.of(), histories).replayJournal()));
         return digests;
     }
 
@@ -154,7 +155,8 @@ final class JournalDigester {
         if (recordedFeeds != null && !feeds.containsKey(symbol)) {
             feeds.put(
                     symbol,
-                    new FeedVerifier(Objects.requireNonNull(exchange.findBook(symbol)), recordedFeeds, findings));
+                    new FeedVerifier(
+                            Objects.requireNonNull(exchange.findBook(symbol)), recordedFeeds, outages, findings));
         }
     }
 

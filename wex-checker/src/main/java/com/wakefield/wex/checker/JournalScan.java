@@ -19,6 +19,7 @@ final class JournalScan {
     private final ReplicaJournal journal;
     private final List<EntrySample> samples = new ArrayList<>();
     private final Map<Long, Long> epochEndPositions = new HashMap<>();
+    private final PartitionOutages outages = new PartitionOutages();
     private EntrySample lastEntry = new EntrySample(new EntryId(-1, 0), 0);
     private @Nullable String incompleteReason;
     private long endPosition;
@@ -57,6 +58,10 @@ final class JournalScan {
         return samples;
     }
 
+    PartitionOutages getOutages() {
+        return outages;
+    }
+
     EntrySample getLastEntry() {
         return lastEntry;
     }
@@ -71,6 +76,7 @@ final class JournalScan {
     }
 
     private void addEntry(LogRecord entry) {
+        outages.onEntry(entry);
         EntryId previous = lastEntry.id();
         lastEntry = new EntrySample(new EntryId(entry.getEpoch(), endPosition), entry.getChecksum());
         if (previous.epoch() != entry.getEpoch()

@@ -36,7 +36,7 @@ final class SymbolReplay {
     SymbolReplay(long symbol, List<FeedDigest> recordedFeeds, Findings findings) {
         this.findings = findings;
         this.book = new ReferenceBook(symbol, this::onExpectedReport);
-        this.feeds = new FeedVerifier(book, recordedFeeds, findings);
+        this.feeds = new FeedVerifier(book, recordedFeeds, new PartitionOutages(), findings);
     }
 
     /** Adds a received event. {@code terms} are those of the request that it answers. */

@@ -6,10 +6,12 @@ import static com.wakefield.wex.checker.ScriptedRun.BUYER;
 import static com.wakefield.wex.checker.ScriptedRun.PRICE;
 import static com.wakefield.wex.checker.ScriptedRun.SELLER;
 
+import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -115,6 +117,86 @@ class FeedPromisesTest {
         receiveBook(3, digestAfterTrade, 6_400);
 
         assertBothChecksFind(Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldPassAFeedThatCatchesUpOneSecondAfterAnOutage() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_000);
+
+        assertViolates(checkWithNextEntry(2, 8_000));
+    }
+
+    @Test
+    void shouldCatchAFeedThatIsLateAfterAnOutage() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_001);
+
+        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldCatchAFeedThatAdvancesButStaysStaleAfterAnOutage() {
+        pauseReading(0, 2_000);
+        receiveBook(1, digestAfterBid, 8_100);
+
+        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldCatchOneLateSubscriberOfTwoAfterAnOutage() {
+        writer.recordSubscription(SUBSCRIBER + 1, ACME, 0);
+        writer.recordLoadEased(2_000 * MILLISECOND_NS);
+        writer.recordBook(SUBSCRIBER + 1, ACME, 3, DEPTH, digestAfterTrade, 8_100 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 9_001);
+
+        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldPassASubscriberThatPausesAgainDuringAnOutage() {
+        pauseReading(0, 2_000);
+        pauseReading(7_000, 12_000);
+        receiveBook(3, digestAfterTrade, 12_100);
+
+        assertViolates(checkWithNextEntry(2, 8_000));
+    }
+
+    @Test
+    void shouldKeepTheDeadlineDuringAnOrdinaryFailover() {
+        pauseReading(0, 10);
+        receiveBook(3, digestAfterTrade, 1_011);
+
+        assertViolates(checkWithNextEntry(2, 999), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldKeepTheDeadlineWhileAPrimaryIsIdle() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 3_001);
+
+        assertViolates(checkWithNextEntry(1, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldCatchAStaleFeedDespiteAnElectionAfterTheRun() {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordReadingStopped(SUBSCRIBER, 2_000 * MILLISECOND_NS);
+
+        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    private void pauseReading(long startMs, long endMs) {
+        writer.recordReadingStopped(SUBSCRIBER, startMs * MILLISECOND_NS);
+        writer.recordReadingResumed(SUBSCRIBER, endMs * MILLISECOND_NS);
+    }
+
+    /** Checks against journals in which an empty entry follows the trade, which is in epoch 1 at time 0. */
+    private CheckResult checkWithNextEntry(long epoch, long timeMs) {
+        List<Input> journal = run.copyJournal();
+        journal.add(Input.createEmpty(epoch, timeMs * MILLISECOND_NS));
+        return Checker.check(
+                run.finishHistories(), ScriptedRun.createReplicas(List.of(journal, journal, journal)), Runnable::run);
     }
 
     private void receiveBook(long symbolSequence, long digest, long timeMs) {

@@ -211,7 +211,11 @@ final class ScriptedRun {
 
     record Input(long epoch, long timestampNs, UnsafeBuffer frame) {
         static Input createEpochStart(long epoch) {
-            return new Input(epoch, 0, new UnsafeBuffer(new byte[0]));
+            return createEmpty(epoch, 0);
+        }
+
+        static Input createEmpty(long epoch, long timestampNs) {
+            return new Input(epoch, timestampNs, new UnsafeBuffer(new byte[0]));
         }
     }
 

@@ -12,6 +12,24 @@ public record FeedDigest(long symbol, List<BookGroup> bookGroups, List<CatchUp> 
     @SuppressWarnings("ArrayRecordComponent") // A run has millions of sequences, and groups are never compared.
     public record BookGroup(int depth, long[] sequenceDeltas, long digestSum) {}
 
-    /** The newest book that a subscriber had at the deadline of a catch-up that began at {@code startNs}. */
-    public record CatchUp(int subscriber, long symbolSequence, long startNs) {}
+    /**
+     * The newest book that a subscriber had {@code limitNs} after a catch-up began at {@code startNs}. The last two
+     * components decide the result if an outage of the partition postpones that deadline.
+     *
+     * @param endNs when the subscriber received a newer book or began a temporary pause, or {@link #NONE}
+     * @param nextSequence the symbol sequence of that newer book, or {@link #NONE}
+     */
+    public record CatchUp(
+            int subscriber, long symbolSequence, long startNs, long limitNs, long endNs, long nextSequence) {
+        /** Greater than every time and symbol sequence. */
+        public static final long NONE = Long.MAX_VALUE;
+
+        public static CatchUp createUnfinished(int subscriber, long symbolSequence, long startNs, long limitNs) {
+            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, NONE, NONE);
+        }
+
+        public CatchUp withEnd(long endNs, long nextSequence) {
+            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, endNs, nextSequence);
+        }
+    }
 }
