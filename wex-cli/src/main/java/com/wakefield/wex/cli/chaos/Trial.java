@@ -36,6 +36,7 @@ final class Trial implements AutoCloseable {
     private final LocalCluster cluster;
     private final LinkProxy proxy = new LinkProxy();
     private volatile @Nullable LoadRun load;
+    private volatile @Nullable Thread loadStarter;
     private volatile boolean filesKept;
     private volatile boolean signaled;
 
@@ -76,14 +77,22 @@ final class Trial implements AutoCloseable {
         proxy.start();
     }
 
-    /** Starts the surge profile. {@code options} are further options of {@code wex load}. */
-    LoadRun startSurge(PrintWriter progress, String... options) throws IOException, InterruptedException {
+    /**
+     * Starts the surge profile. {@code options} are further options of {@code wex load}. Clean-up waits for this
+     * method, which creates files.
+     */
+    synchronized LoadRun startSurge(PrintWriter progress, String... options) throws IOException, InterruptedException {
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--output=" + getOutputDirectory(), "--profile=surge", "--drop-copies=1"));
-        LoadRun run =
-                LoadRun.start(directory.loadConfig(), LoadOptions.parse(arguments.toArray(String[]::new)), progress);
-        load = run;
-        return run;
+        loadStarter = Thread.currentThread();
+        try {
+            LoadRun run = LoadRun.start(
+                    directory.loadConfig(), LoadOptions.parse(arguments.toArray(String[]::new)), progress);
+            load = run;
+            return run;
+        } finally {
+            loadStarter = null;
+        }
     }
 
     /**
@@ -136,6 +145,10 @@ final class Trial implements AutoCloseable {
 
     private void cleanUpOnSignal() {
         signaled = true;
+        Thread starter = loadStarter;
+        if (starter != null) {
+            starter.interrupt();
+        }
         releaseResources();
     }
 
