@@ -22,9 +22,12 @@ final class SimulatedExchange implements AutoCloseable {
     /** Longer than the idle timeout of a connection followed by the longest reconnection delays. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A subscriber whose relay is alive but has no upstream tries another one only once per probe interval. */
+    /**
+     * A subscriber whose relay is alive but has no upstream tries another one only once per probe interval. The relay
+     * gets one second to detect the failure, and the subscriber one to catch up.
+     */
     private static final Duration FEED_FAILOVER_TIMEOUT =
-            RECOVERY_TIMEOUT.plusNanos(FailoverOptions.DEFAULTS.probeIntervalNs());
+            Duration.ofSeconds(2).plusNanos(FailoverOptions.DEFAULTS.probeIntervalNs());
 
     private static final Duration FEED_CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
