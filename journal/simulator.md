@@ -46,7 +46,7 @@ it did not restart a node whose full-disk error arrived from a worker after the 
 
 One finding is unchanged. A subscriber whose relay is alive but has no upstream shows books marked as stale for up to the probe
 interval, 30 s, although another relay is ready. That interval is deliberate. The check for a lasting failure first allowed 10 s,
-and now allows the interval on top.
+and then the interval on top. Both are shorter now; see [check-reviews.md](check-reviews.md).
 
 ## Planted bugs
 

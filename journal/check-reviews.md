@@ -1,0 +1,81 @@
+# Reviews of changed checks
+
+The problem: a check that is changed after it fails can hide the defect that it found. A model that wrote none of the six changes
+below reviewed them by reading the diffs and the production code. Only the feed timeout was also measured.
+
+| Change | Verdict |
+|---|---|
+| A standby's reports between two logins (9377ec4) | Necessary, but `wex check` is weaker. The simulator compensates |
+| A primary that crashed while adopting an epoch (342ed2a) | As strict |
+| A replica with damaged data may stop | Safety checks are as strict. It costs availability |
+| Feed timeout after a lasting failure, 10 s to 40 s | Weaker, and it accepts a product limit. Now 12 s |
+| Flipped bit at offset 1,000 instead of 5,000 (985380b) | As strict, on another file format |
+| `wex chaos` ignores `FEED_CATCH_UP` after a late recovery | Weaker: it can hide a defect |
+
+## A standby's reports
+
+The old check was wrong: a history cannot contain another host's requests. `SINGLE_EFFECT` still uses the first login, and
+`DURABILITY` still compares every report. But the exemption applies at every reconnection, with or without a standby. If a gateway
+invented a request ID and the answer arrived only in the replay after a reconnection, `REQUEST_INTEGRITY` would not report it as never
+sent. The simulator closes that gap, because `Member.getSender` knows all clients of a session. Real runs have no equivalent; that
+needs a history to declare that it was its sessions' only client.
+
+## Two primaries
+
+`ReplicaState.adoptEpoch` sets the epoch, stores it and then steps down. A crash in the write leaves a dead process whose memory
+says primary in the new epoch. It sent nothing in that state. The monitor skips only an epoch change of a dead process. It still
+checks that process's role changes and applied entries, so a replica that wins an election and crashes at once is counted.
+
+## A damaged replica stops
+
+The simulator accepts one error message, and only from a node that it damaged itself. The product throws it for a damaged entry that
+is not known to be saved, or that it is about to truncate. The node must still recover after a restart and hold the whole journal.
+The alternative was a silent stall. The cost is a restart, also for a backup that could have fetched the entry from its primary.
+
+## The feed timeout
+
+The timeout was 10 s plus the client's probe interval. That interval fell from 30 s to 10 s in 0c6ac58, which made it 20 s. It is now
+the interval plus 2 s, for failure detection and catch-up, and seeds 1 to 1,000 pass. The original 10 s cannot be restored: the
+probe's random delay alone can take that long.
+
+The product limit remains. After one relay loses its upstream, its subscribers have books marked stale for up to 10 s although
+another relay is current, which misses the one-second promise. Clients probe rarely because they cannot distinguish this from a lost
+partition, when all subscribers would probe at once.
+
+## The flipped bit
+
+The first segment is now compressed and has no offset 5,000. The test still asserts that the damage makes over half of the entries
+unreadable, and that all are restored. It no longer damages a raw segment.
+`RecoveryTest.shouldRestoreADamagedJournalFromTheOnlyOtherCopyInAColdElection` covers both formats, as do the simulator's random flips.
+
+## Catch-up in `wex chaos`
+
+If any one node is not ready when the peak ends, the run ignores every `FEED_CATCH_UP` violation and counts as clean. That is too
+broad: with one backup, gateway or standby publisher down, the promise still holds. A slow recovery, itself a defect, also turns the
+check off. Other promises are unaffected, and the run's result line says so. Such runs are no evidence for catch-up. The exemption
+should require that all publishers of a partition, or a subscriber's relay, were unavailable; `wex check` now handles partition outages.
+This is not changed yet.
+
+## `FEED_CATCH_UP` during a partition outage
+
+The reviewer made this change, so the verdicts above do not cover it. It follows runs 10 to 16 in
+[separate-machines.md](separate-machines.md).
+
+The check was wrong for a replica set without power. It dated an event by its entry's timestamp, but the last entries before the
+outage may be saved only by the next primary. A feed that showed them earlier would break the promise of durability.
+
+| Option | Decision |
+|---|---|
+| Drop the deadlines that overlap an outage | Rejected: a feed that never recovers would pass |
+| Take the outage from the command line | Rejected: the verdict would depend on the operator |
+| Restart the second at the new epoch, after a gap of at least 1 s in the journal | Chosen |
+
+A load host does not know the outages, so its digest records each subscription's next book after each deadline. That one book must be
+timely and complete, which is stricter than the promise. Without an outage the verdict is unchanged, but violation counts can be
+higher, because catch-ups with different start times are no longer merged.
+
+Two cases are more lenient than before. An idle second directly before an election looks like an outage. And during an outage the
+deadline also moves for older events that a running relay could have delivered. Publishers that need over a second after the election
+to replay the journal, as in run 10, still fail: that delay is the product's.
+
+On 1d588a7, a repeat of the power loss on three replicas in sync mode was clean: 1,998,396 requests and an outage of 14.2 s.
