@@ -57,7 +57,7 @@ check_mutation skip-missed-reports ReportStream \
 check_mutation refuse-cancels HeldInputs \
   'Requests.isCancel(' 'java.util.Objects.isNull('
 check_mutation hold-orders-too-long HeldInputs \
-  '>= MAX_QUEUED_NS' '>= 2 * MAX_QUEUED_NS'
+  '>= maxWaitNs' '>= 2 * maxWaitNs'
 check_mutation overtake-held-cancels HeldInputs \
   'overdueCancels.isEmpty() ? recentInputs' '!recentInputs.isEmpty() ? recentInputs'
 check_mutation never-resume-a-slow-member MemberOutput \
