@@ -120,3 +120,19 @@ max 57,855, worst second's p99 37,663, no `busy`. There was no control run with 
 Not measured in these sittings: the overload profile (P7), match-input during a surge, and repeats of any fault.
 
 The files in docs/plots hold sitting 1, which had the least vCPU wait and all four rates for both systems.
+
+## Sitting 4: `baseline` (abf3561) against 2f83bb7
+
+The cluster and load commands of `benchmarks/surge` (1.5M/s, 30 s, 2,500 subscribers, fresh seeds), alternately. The floor ran
+for 5 s after each run of 2f83bb7. Those three runs checked clean; the baseline's were not checked.
+
+| Run | p50 | p99 | p99.9 | max | Worst second | Cancel p99 | Busy | Staleness p99 ms | Catch-up ms | Floor p99 | vCPU wait |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| baseline | 973,311 | inf | inf | inf | inf | 3,686,399 | 26.5% | 757 | never | | 28.3 |
+| 2f83bb7 | 1,255 | 2,689 | 7,447 | 17,295 | 9,199 | 2,689 | 0 | 307 | 708 | 1,507 | 8.6 |
+| baseline | 225,279 | inf | inf | inf | inf | 2,469,887 | 20.7% | 2,224 | 2,889 | | 2.2 |
+| 2f83bb7 | 1,138 | 2,569 | 8,639 | 16,399 | 6,911 | 2,569 | 0 | 244 | 716 | 1,389 | 1.3 |
+| baseline | 284,415 | inf | inf | inf | inf | 3,039,231 | 24.9% | 2,669 | never | | 5.9 |
+| 2f83bb7 | 1,395 | 2,955 | 7,411 | 16,303 | 7,827 | 2,955 | 0 | 328 | 709 | 1,396 | 5.4 |
+
+One replica's match-input p99.9 over each whole run was 27.8, 28.5 and 27.1 µs.

@@ -64,10 +64,14 @@ Notes on the surprises:
 - **Half of the matcher's profile was attributed to the wrong code.** Copying a report right after encoding it fails store
   forwarding, and so waits for the book's pending cache misses.
 
+- **"Nothing allocates, so there are no collections" was wrong.** Every run had a 7-10 ms second at about 13 s. The GC log showed
+  a young collection of 26 ms in the load generator, whose subscribers allocated an `Instant` per book, and one of 8-12 ms in each
+  replica. The wall clock no longer allocates, and both young generations are larger.
+
 ## Not tried
 
 - Native epoll or io_uring. Entering the kernel and the JDK's layers are under 10% of a gateway's profile. The rest is the TCP
   stack and cache lines moving between cores, which batching system calls does not remove.
 - Running each load thread on its gateway's core. It would keep the socket's memory in one cache, but no real member can do it.
-- Another collector. Nodes run no collection during a surge. JDK 25 may be faster: in one replay of a journal it took
+- Another collector. JDK 25 may be faster: in one replay of a journal it took
   509-812 ns per input against 798-867 on 17.

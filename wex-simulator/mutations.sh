@@ -66,8 +66,9 @@ check_mutation never-resume-a-slow-member MemberOutput \
 # Market data
 check_mutation publish-unsaved-entries JournalStream \
   'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
-check_mutation publish-mid-sweep SubscriberSession \
-  'dirtyQueue.addLast(subscription);' 'dirtyQueue.addLast(subscription); startRound();'
+check_mutation publish-mid-sweep PublisherBooks \
+  'report.symbolSequence() == 0' 'report.symbolSequence() == 0 || report.requestId() == 0' \
+  'report.timestampNs());' 'report.timestampNs()); getBook(topicIndex).setLastEvent(report.symbolSequence(), 1);'
 check_mutation never-resubscribe FeedClient \
   'subscriptions.values().forEach(FeedClient.this::requestImage);' \
   'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
