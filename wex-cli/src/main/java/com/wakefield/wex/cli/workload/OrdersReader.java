@@ -129,10 +129,14 @@ public final class OrdersReader implements AutoCloseable {
                         .quantity(readQuantity())
                         .price(readPrice());
             case CANCEL ->
-                encoder.firstOrderId(readOrderId(targetColumn))
-                        .quantity(csv.isEmpty(quantityColumn) ? 0 : readQuantity());
+                encoder.firstOrderId(readOrderId(targetColumn)).quantity(isPartialCancel() ? readQuantity() : 0);
             default -> {}
         }
+    }
+
+    /** A cancel row with a side or a price repeats its order's terms, so its quantity is not a new total. */
+    private boolean isPartialCancel() {
+        return !csv.isEmpty(quantityColumn) && csv.isEmpty(sideColumn) && csv.isEmpty(priceColumn);
     }
 
     private long readOrderId(int column) {
