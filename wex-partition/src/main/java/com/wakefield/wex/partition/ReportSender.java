@@ -26,8 +26,10 @@ import org.agrona.collections.IntHashSet;
  */
 final class ReportSender {
     private static final int REPORT_FRAME_LENGTH = Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH;
-    private static final int MAX_PENDING_BYTES_FOR_LIVE = 4 << 20;
-    private static final int MAX_PENDING_BYTES_FOR_REPLAY = 128 * 1024;
+
+    /** Replays have the same limit as live reports. With a lower one, live traffic would starve them. */
+    private static final int MAX_PENDING_BYTES = 4 << 20;
+
     private static final long REPAIR_DELAY_NS = MILLISECONDS.toNanos(2);
 
     private final EventLoop loop;
@@ -48,7 +50,7 @@ final class ReportSender {
     }
 
     void sendLiveReport(ReportDecoder report) {
-        if (connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_LIVE) {
+        if (connection.getPendingBytes() < MAX_PENDING_BYTES) {
             send(report);
         } else {
             skippedSessions.add(report.session());
@@ -85,11 +87,11 @@ final class ReportSender {
 
     int doWork() {
         int workCount = 0;
-        while (!loading && !replayRequests.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_REPLAY) {
+        while (!loading && !replayRequests.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
             startReplay(replayRequests.remove());
             workCount++;
         }
-        if (!skippedSessions.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_REPLAY) {
+        if (!skippedSessions.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
             skippedSessions.forEachInt(session -> sendStatus(session, false));
             skippedSessions.clear();
         }
