@@ -105,7 +105,11 @@ final class FeedConnector {
             return;
         }
         List<Endpoint> servers = options.servers();
-        if (active != null && servers.get(nextServerIndex).equals(active.server)) {
+        // A silent server may have lost power and restarted, so it gets its turn once another attempt has failed.
+        boolean retriesActiveServer = active != null && active.silent && backoffNs > MIN_BACKOFF_NS;
+        if (active != null
+                && !retriesActiveServer
+                && servers.get(nextServerIndex).equals(active.server)) {
             nextServerIndex = (nextServerIndex + 1) % servers.size();
         }
         candidate = new Link(servers.get(nextServerIndex));
