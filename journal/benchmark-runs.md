@@ -136,3 +136,38 @@ for 5 s after each run of 2f83bb7. Those three runs checked clean; the baseline'
 | 2f83bb7 | 1,395 | 2,955 | 7,411 | 16,303 | 7,827 | 2,955 | 0 | 328 | 709 | 1,396 | 5.4 |
 
 One replica's match-input p99.9 over each whole run was 27.8, 28.5 and 27.1 µs.
+
+## Sittings 5 and 6: faults and other modes
+
+`benchmarks/failover FAULT 1500000 12`; the baseline ran for 10 s and was not checked.
+
+| Commit | Fault | Gap ms | Busy | Check |
+|---|---|---|---|---|
+| baseline (abf3561) | kill-primary | 142.1 | 29.7% | |
+| baseline | freeze-primary | 90.3 | 21.0% | |
+| baseline | kill-backup | 84.8 | 22.4% | |
+| 1d588a7 | kill-primary | 58.3 | 0.40% | FEED_CATCH_UP failed 107 times; cause unknown |
+| 1d588a7 | freeze-primary | 52.0 | 0.13% | clean |
+| a134511 | kill-primary, twice, to capture that failure | 31.4, 39.2 | 0.07%, 0.09% | clean |
+
+| Commit | Run | Result | Check |
+|---|---|---|---|
+| 1d588a7 | wipe-backup, 2M resting orders, 25 s | ready after 21.0 s, 4 s after the load ended; p99 4.05 ms | clean |
+| 1d588a7 | surge with `sync_before_ack=true` | p50 3.6 ms, 4.9% busy, gap 145 ms | clean |
+| a134511 | one partition, 4 sessions, overload at 3M/s | 1,847,820/s took effect, 37.8% busy, no cancel refused; send lag p99 119 ms | clean |
+| a134511 | 100.8M messages at 1.4M/s, no feeds | replica 707, 708, 708, 809, 811, 811, 816, 816 MiB at 10 s intervals; gateway 387 MiB; p99 220 ms on a noisy host | not run |
+| a134511 | `benchmarks/itch 1500000 12` | p50 4.4 ms, p99 371 ms | clean |
+| a134511 | `FROZEN_TIER=1`, 2,500 subscribers | catch-up 153 ms (healthy), 638 ms (slow), 2,834 ms (stalling); 3,885 connection errors | FEED_CATCH_UP failed |
+
+## Sitting 7: `baseline` (abf3561) against 3219899
+
+As sitting 4, after the garbage collection fix. The three runs of 3219899 checked clean; the baseline's were not checked.
+
+| Run | p50 | p99 | p99.9 | max | Worst second | Busy | Floor p99 | p99 / floor | vCPU wait |
+|---|---|---|---|---|---|---|---|---|---|
+| baseline | 480,511 | inf | inf | inf | inf | 34.3% | | | 91.8 |
+| 3219899 | 1,239 | 2,357 | 2,877 | 6,639 | 2,559 | 0 | 1,313 | 1.80 | 2.1 |
+| baseline | 1,317,887 | inf | inf | inf | inf | 27.1% | | | 5.9 |
+| 3219899 | 1,173 | 2,847 | 6,927 | 21,919 | 7,683 | 0 | 1,312 | 2.17 | 1.8 |
+| baseline | 37,439 | inf | inf | inf | inf | 16.5% | | | 0.8 |
+| 3219899 | 963 | 2,351 | 3,265 | 7,843 | 2,859 | 0 | 1,188 | 1.98 | 0.5 |
