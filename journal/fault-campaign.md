@@ -23,8 +23,8 @@ the limit at 12 s, because the delay is the product's.
 
 In each seed one relay or publisher loses power and restarts, and its alternative then fails for good. `FeedConnector` keeps the
 silent connection to the restarted server, and skips that server in its attempts, so it tries only the failed one and its backoff
-grows. In seed 74937 the old connection was reset at 10 s, and the next useful attempt came 3 s later. The likely fix, not built,
-is to include the active server in the attempts while its connection is silent.
+grows. In seed 74937 the old connection was reset at 10 s, and the next useful attempt came 3 s later. 3219899 includes the active
+server in the attempts while its connection is silent. On that commit, seeds 1 to 100,000 all pass with the 12 s limit.
 
 ## Random faults
 
