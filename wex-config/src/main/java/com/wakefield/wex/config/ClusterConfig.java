@@ -15,11 +15,23 @@ public record ClusterConfig(
         List<NodeConfig> nodes,
         List<Listing> listings,
         List<Account> accounts,
-        String clusterSecret) {
+        String clusterSecret,
+        TlsSettings tls) {
     public ClusterConfig {
         nodes = List.copyOf(nodes);
         listings = List.copyOf(listings);
         accounts = List.copyOf(accounts);
+    }
+
+    /** Describes a cluster without TLS. */
+    public ClusterConfig(
+            int tradingDay,
+            ClusterSettings settings,
+            List<NodeConfig> nodes,
+            List<Listing> listings,
+            List<Account> accounts,
+            String clusterSecret) {
+        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE);
     }
 
     public int getPartitionCount() {

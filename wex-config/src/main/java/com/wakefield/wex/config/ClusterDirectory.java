@@ -70,7 +70,8 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 getNodes(),
                 SymbolsFile.readAssigned(path.resolve(SymbolsFile.NAME), partitionCount),
                 CredentialsFile.read(path.resolve(CredentialsFile.NAME)),
-                readSecret());
+                readSecret(),
+                clusterFile.tls());
     }
 
     public List<NodeConfig> getNodes() {

@@ -16,7 +16,12 @@ import org.tomlj.Toml;
  * @param archiveRoot the parent of the directories that replicas move compressed segments to, resolved likewise
  */
 public record ClusterFile(
-        int tradingDay, Path dataRoot, Optional<Path> archiveRoot, ClusterSettings settings, List<NodeConfig> nodes) {
+        int tradingDay,
+        Path dataRoot,
+        Optional<Path> archiveRoot,
+        ClusterSettings settings,
+        List<NodeConfig> nodes,
+        TlsSettings tls) {
     public static final String NAME = "cluster.toml";
     public static final Path DEFAULT_DATA_ROOT = Path.of("data");
 
@@ -26,9 +31,9 @@ public record ClusterFile(
         nodes = List.copyOf(nodes);
     }
 
-    /** Describes a cluster without an archive. */
+    /** Describes a cluster without an archive and without TLS. */
     public ClusterFile(int tradingDay, Path dataRoot, ClusterSettings settings, List<NodeConfig> nodes) {
-        this(tradingDay, dataRoot, Optional.empty(), settings, nodes);
+        this(tradingDay, dataRoot, Optional.empty(), settings, nodes, TlsSettings.NONE);
     }
 
     /** Reads and validates {@code file}, or throws an {@link InputException}. */
@@ -43,7 +48,8 @@ public record ClusterFile(
                 readPath(root, "data_root").orElse(DEFAULT_DATA_ROOT),
                 readPath(root, "archive_root"),
                 root.hasKey("settings") ? SettingsTable.read(root.getTable("settings")) : ClusterSettings.DEFAULTS,
-                NodeTables.read(root));
+                NodeTables.read(root),
+                root.hasKey("tls") ? TlsSettings.read(root.getTable("tls")) : TlsSettings.NONE);
         root.rejectUnknownKeys();
         return clusterFile;
     }
@@ -56,7 +62,8 @@ public record ClusterFile(
                 .append(archiveRoot
                         .map(path -> formatPath("archive_root", path))
                         .orElse(""))
-                .append("\n[settings]\n" + SettingsTable.format(settings));
+                .append("\n[settings]\n" + SettingsTable.format(settings))
+                .append(tls.formatTables());
         nodes.forEach(node -> text.append('\n').append(NodeTables.format(node)));
         TextFiles.write(file, text);
     }
@@ -79,7 +86,7 @@ public record ClusterFile(
                 : Optional.empty();
     }
 
-    private static String formatPath(String key, Path path) {
+    static String formatPath(String key, Path path) {
         return key + " = \"" + Toml.tomlEscape(path.toString()) + "\"\n";
     }
 

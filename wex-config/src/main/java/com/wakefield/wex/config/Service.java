@@ -8,6 +8,8 @@ public enum Service {
     LINK,
     /** On a gateway: members and drop copies. */
     ORDER,
+    /** On a FIX gateway: members and drop copies. */
+    FIX,
     /** On a publisher or relay: child relays and subscribers. */
     FEED,
     /** On a publisher: readers of the order-by-order feed. */

@@ -36,6 +36,10 @@ final class TomlSection {
         return new TomlSection(file, 1, result);
     }
 
+    Path getFile() {
+        return file;
+    }
+
     boolean hasKey(String key) {
         knownKeys.add(key);
         return table.contains(key);

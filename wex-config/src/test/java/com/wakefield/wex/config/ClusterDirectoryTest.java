@@ -32,7 +32,7 @@ class ClusterDirectoryTest {
 
     @Test
     void shouldResolveTheArchiveDirectoryByTradingDayAndNode(@TempDir Path root) {
-        new ClusterFile(20270108, Path.of("data"), Optional.of(Path.of("cold")), SETTINGS, NODES)
+        new ClusterFile(20270108, Path.of("data"), Optional.of(Path.of("cold")), SETTINGS, NODES, TlsSettings.NONE)
                 .write(root.resolve(ClusterFile.NAME));
 
         assertThat(ClusterDirectory.open(root).findArchiveDirectory(NODES.get(0)))

@@ -18,6 +18,9 @@ public interface Node extends AutoCloseable {
     /** Returns whether the node is caught up and connected to all it depends on. Call this on the loop's thread. */
     boolean isReady();
 
+    /** Passes the node's figures to {@code sink}. It runs on the loop's thread, so it must take only microseconds. */
+    default void collectMetrics(MetricSink sink) {}
+
     /** Releases files and native memory. Call this after closing the event loop. */
     @Override
     default void close() {}
