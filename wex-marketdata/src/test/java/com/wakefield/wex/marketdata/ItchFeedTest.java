@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.marketdata.io.ByteConnection;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.marketdata.io.ByteConnection;
+import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;

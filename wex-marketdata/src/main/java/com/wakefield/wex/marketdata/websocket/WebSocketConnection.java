@@ -3,7 +3,7 @@ package com.wakefield.wex.marketdata.websocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
-import com.wakefield.wex.marketdata.io.ByteConnection;
+import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;

@@ -1,19 +1,18 @@
-package com.wakefield.wex.marketdata.io;
+package com.wakefield.wex.transport;
 
-import com.wakefield.wex.transport.OutputBuffer;
-import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** A buffered socket for the standard protocols, which have their own framing and cannot use {@code Connection}. */
 public final class ByteConnection {
-    /** The most input that a handler can leave unconsumed. */
+    /** The most input that a handler can leave unconsumed, by default. */
     public static final int INPUT_CAPACITY = 1024;
 
     private final Socket socket;
     private final Handler handler;
-    private final ByteBuffer input = ByteBuffer.allocate(INPUT_CAPACITY);
+    private final ByteBuffer input;
     private final OutputBuffer output = new OutputBuffer();
+    private boolean readEnabled = true;
     private boolean writeBlocked;
     private boolean closed;
 
@@ -27,6 +26,11 @@ public final class ByteConnection {
     }
 
     public ByteConnection(Socket socket, Handler handler) {
+        this(socket, handler, INPUT_CAPACITY);
+    }
+
+    public ByteConnection(Socket socket, Handler handler, int inputCapacity) {
+        this.input = ByteBuffer.allocate(inputCapacity);
         this.socket = socket;
         this.handler = handler;
         socket.setHandler(new SocketHandler());
@@ -48,6 +52,14 @@ public final class ByteConnection {
         return closed;
     }
 
+    /** Pauses or resumes reading, to apply TCP backpressure. */
+    public void setReadEnabled(boolean enabled) {
+        if (readEnabled != enabled && !closed) {
+            readEnabled = enabled;
+            socket.setInterest(readEnabled, writeBlocked);
+        }
+    }
+
     /** Writes as much pending output as the socket accepts, and the rest when it becomes writable. */
     public void flush() {
         if (closed || output.getPendingBytes() == 0) {
@@ -61,7 +73,7 @@ public final class ByteConnection {
         }
         if (writeBlocked != (output.getPendingBytes() > 0)) {
             writeBlocked = !writeBlocked;
-            socket.setInterest(true, writeBlocked);
+            socket.setInterest(readEnabled, writeBlocked);
         }
     }
 
