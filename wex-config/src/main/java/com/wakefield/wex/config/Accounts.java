@@ -17,27 +17,34 @@ public final class Accounts {
     /** 130 bits. */
     static final int PASSWORD_LENGTH = 26;
 
-    private static final int ACCOUNTS_PER_OTHER_PROTOCOL = 2;
+    public static final int ACCOUNTS_PER_OTHER_PROTOCOL = 2;
 
     /** One case only, because SoupBinTCP ignores case, and without the look-alikes 0, O, 1 and I. */
     private static final String PASSWORD_ALPHABET = "ABCDEFGHJKLMNPQRSTUVWXYZ23456789";
 
     private Accounts() {}
 
-    /**
-     * Returns native sessions 1 to {@code sessionCount}, each of its own member, followed by two accounts of every
-     * other protocol, which belong to the first two members.
-     */
+    /** Returns {@code sessionCount} native sessions, and two accounts of every other protocol. */
     public static List<Account> generate(int sessionCount, RandomGenerator random) {
-        int maxSessionCount =
-                MarketRules.MAX_SESSION - ACCOUNTS_PER_OTHER_PROTOCOL * (AccessProtocol.values().length - 1);
-        if (sessionCount < 1 || sessionCount > maxSessionCount) {
-            throw new IllegalArgumentException(
-                    "the session count " + sessionCount + " must be from 1 to " + maxSessionCount);
-        }
+        return generate(sessionCount, ACCOUNTS_PER_OTHER_PROTOCOL, random);
+    }
+
+    /**
+     * Returns native sessions 1 to {@code sessionCount}, then {@code fixSessionCount} FIX sessions, then two accounts
+     * of every other protocol. The n-th account of each protocol belongs to the n-th member.
+     */
+    public static List<Account> generate(int sessionCount, int fixSessionCount, RandomGenerator random) {
+        int maxTotalCount =
+                MarketRules.MAX_SESSION - ACCOUNTS_PER_OTHER_PROTOCOL * (AccessProtocol.values().length - 2);
+        requireCount("FIX session count", fixSessionCount, maxTotalCount - 1);
+        requireCount("session count", sessionCount, maxTotalCount - fixSessionCount);
         List<Account> accounts = new ArrayList<>();
         for (AccessProtocol protocol : AccessProtocol.values()) {
-            int count = protocol == AccessProtocol.NATIVE ? sessionCount : ACCOUNTS_PER_OTHER_PROTOCOL;
+            int count = switch (protocol) {
+                case NATIVE -> sessionCount;
+                case FIX -> fixSessionCount;
+                default -> ACCOUNTS_PER_OTHER_PROTOCOL;
+            };
             int passwordLength = protocol == AccessProtocol.ITCH ? MAX_ITCH_PASSWORD_LENGTH : PASSWORD_LENGTH;
             for (int number = 1; number <= count; number++) {
                 Credentials credentials = new Credentials(
@@ -53,5 +60,11 @@ public final class Accounts {
         random.ints(length, 0, PASSWORD_ALPHABET.length())
                 .forEach(index -> password.append(PASSWORD_ALPHABET.charAt(index)));
         return password.toString();
+    }
+
+    private static void requireCount(String name, int count, int maxCount) {
+        if (count < 1 || count > maxCount) {
+            throw new IllegalArgumentException("the " + name + " " + count + " must be from 1 to " + maxCount);
+        }
     }
 }

@@ -37,11 +37,11 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     /** Writes a new cluster's files, with balanced {@code listings} and random credentials. It overwrites nothing. */
     public static ClusterDirectory create(
-            Path path, ClusterFile clusterFile, List<Listing> listings, int sessionCount) {
+            Path path, ClusterFile clusterFile, List<Listing> listings, int sessionCount, int fixSessionCount) {
         ClusterDirectory directory = new ClusterDirectory(path, clusterFile);
         directory.requireUnused();
         SecureRandom random = new SecureRandom();
-        List<Account> accounts = Accounts.generate(sessionCount, random);
+        List<Account> accounts = Accounts.generate(sessionCount, fixSessionCount, random);
         int partitionCount = NodeCounts.of(clusterFile.nodes()).partitions();
         FileSystemDisk disk = new FileSystemDisk(path);
         SymbolsFile.write(path.resolve(SymbolsFile.NAME), Listings.assignPartitions(listings, partitionCount));

@@ -27,7 +27,7 @@ class ClusterDirectoryTest {
 
     @BeforeEach
     void createCluster() {
-        ClusterDirectory.create(directory, CLUSTER_FILE, Listings.generate(10), 3);
+        ClusterDirectory.create(directory, CLUSTER_FILE, Listings.generate(10), 3, 2);
     }
 
     @Test
@@ -61,7 +61,7 @@ class ClusterDirectoryTest {
     @Test
     void shouldKeepRandomSecretsPrivate(@TempDir Path otherDirectory) throws IOException {
         ClusterConfig config = ClusterDirectory.load(directory);
-        ClusterConfig otherConfig = ClusterDirectory.create(otherDirectory, CLUSTER_FILE, Listings.generate(10), 3)
+        ClusterConfig otherConfig = ClusterDirectory.create(otherDirectory, CLUSTER_FILE, Listings.generate(10), 3, 2)
                 .loadConfig();
 
         assertThat(config.clusterSecret()).isNotEqualTo(otherConfig.clusterSecret());

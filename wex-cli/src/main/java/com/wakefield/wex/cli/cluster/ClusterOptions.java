@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
@@ -52,6 +53,12 @@ public final class ClusterOptions {
             paramLabel = "N",
             description = "Native trading sessions (default: " + DEFAULT_SESSION_COUNT + ").")
     private @Nullable Integer sessions;
+
+    @Option(
+            names = "--fix-sessions",
+            paramLabel = "N",
+            description = "FIX trading sessions (default: " + Accounts.ACCOUNTS_PER_OTHER_PROTOCOL + ").")
+    private @Nullable Integer fixSessions;
 
     @Option(
             names = "--symbols",
@@ -110,6 +117,10 @@ public final class ClusterOptions {
                 "--sessions",
                 sessions,
                 config.getAccounts(AccessProtocol.NATIVE).size());
+        requireEqual(
+                "--fix-sessions",
+                fixSessions,
+                config.getAccounts(AccessProtocol.FIX).size());
         requireEqual("--base-port", basePort, Collections.min(listPorts(config.nodes())));
         requireEqual("--data-root", getDataRoot(), directory.getDataRoot());
         requireEqual("--set", applySettings(config.settings()), config.settings());
@@ -127,7 +138,11 @@ public final class ClusterOptions {
         List<Listing> listings =
                 symbolsFile == null ? Listings.generate(Listings.DEFAULT_COUNT) : SymbolsFile.read(symbolsFile);
         return ClusterDirectory.create(
-                path, clusterFile, listings, requireNonNullElse(sessions, DEFAULT_SESSION_COUNT));
+                path,
+                clusterFile,
+                listings,
+                requireNonNullElse(sessions, DEFAULT_SESSION_COUNT),
+                requireNonNullElse(fixSessions, Accounts.ACCOUNTS_PER_OTHER_PROTOCOL));
     }
 
     private NodeCounts getCounts(NodeCounts defaults) {
