@@ -27,7 +27,7 @@ final class LoadSession implements SessionListener {
     private final EventLoop loop;
     private final HistoryRecorder history;
     private final RequestMeter meter;
-    private final TradingSession trading;
+    private final SessionClient trading;
     private final PendingRequests pending;
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
     private final RequestEncoder requestEncoder = new RequestEncoder().wrap(requestBuffer, 0);
@@ -47,7 +47,7 @@ final class LoadSession implements SessionListener {
         this.meter = meter;
         SessionOptions options =
                 new SessionOptions(plan.gateways(), account.credentials(), tradingDay, ReplayStart.LOGIN, List.of());
-        this.trading = new TradingSession(loop, options, this);
+        this.trading = new NativeSessionClient(new TradingSession(loop, options, this));
         this.pending = new PendingRequests(trading.getNextRequestId());
     }
 
@@ -100,7 +100,7 @@ final class LoadSession implements SessionListener {
         requestEncoder.requestId(trading.getNextRequestId());
         pending.addNext(intendedTimeNs, loop.getNowNs(), partition, Requests.isCancel(request.action()), tag);
         meter.onSend(measured, intendedTimeNs, partition, loop.getNowNs());
-        trading.send(request);
+        trading.sendRequest(request);
         unansweredCount++;
         history.recordRequest(account.session(), request, meter.getStartNs() + intendedTimeNs);
     }
