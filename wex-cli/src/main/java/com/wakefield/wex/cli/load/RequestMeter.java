@@ -20,6 +20,7 @@ final class RequestMeter {
     private Histogram[] intervalHistograms = createHistograms();
     private long startNs;
     private long lastReportNs;
+    private long reportCutoffNs = Long.MAX_VALUE;
     private long lastPeakSendNs;
 
     /** A request is in {@link #SEND_LAG}, and its latency is in exactly one of the others. */
@@ -53,8 +54,13 @@ final class RequestMeter {
         this.startNs = startNs;
     }
 
+    /** Returns the arrival time of the last report whose timestamp is not after the cutoff. */
     long getLastReportNs() {
         return lastReportNs;
+    }
+
+    void setReportCutoffNs(long wallClockNs) {
+        reportCutoffNs = wallClockNs;
     }
 
     /** Returns the time from the start of the peak until its last request was sent. */
@@ -100,7 +106,9 @@ final class RequestMeter {
     }
 
     void onReport(ReportDecoder report, boolean isDropCopy, long nowNs) {
-        lastReportNs = nowNs;
+        if (report.timestampNs() <= reportCutoffNs) {
+            lastReportNs = nowNs;
+        }
         if (report.reportType() == ReportType.FILLED && !isDropCopy) {
             incrementCount(Counter.FILLS);
         }

@@ -91,6 +91,11 @@ final class Sender implements Runnable {
         });
     }
 
+    /** Makes {@link #getIdleSinceNs} ignore reports with a timestamp after {@code wallClockNs}. Thread-safe. */
+    void setReportCutoffNs(long wallClockNs) {
+        loop.execute(() -> meter.setReportCutoffNs(wallClockNs));
+    }
+
     /** Makes {@link #run} log out, complete the history and return. Thread-safe. */
     void stop() {
         stopped = true;

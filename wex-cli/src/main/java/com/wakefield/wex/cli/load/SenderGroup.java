@@ -26,6 +26,12 @@ final class SenderGroup implements AutoCloseable {
     /** Fills of resting orders and drop copies trail the last answer. They are complete after this long without any. */
     private static final long QUIET_PERIOD_NS = MILLISECONDS.toNanos(500);
 
+    /**
+     * Other clients can fill resting orders indefinitely, so the run does not wait for events that happen this long
+     * after its last answer. The margin covers clock offsets, and shards that end slightly later.
+     */
+    private static final long REPORT_CUTOFF_DELAY_NS = SECONDS.toNanos(2);
+
     private final Clock clock = new SystemClock();
     private final ClusterConfig config;
     private final SenderSettings settings;
@@ -34,6 +40,7 @@ final class SenderGroup implements AutoCloseable {
     private final List<RequestSource> sources = new ArrayList<>();
     private @Nullable CpuAffinity affinity;
     private long lastLoginProblemNs;
+    private boolean reportCutoffSet;
 
     SenderGroup(ClusterConfig config, SenderSettings settings) {
         this.config = config;
@@ -94,6 +101,10 @@ final class SenderGroup implements AutoCloseable {
      * Returns whether the trailing reports have arrived too. A session that is reconnecting gets the timeout for that.
      */
     boolean hasFinishedReceiving() {
+        if (!reportCutoffSet && hasFinishedSending()) {
+            reportCutoffSet = true;
+            senders.forEach(sender -> sender.setReportCutoffNs(clock.getWallClockNs() + REPORT_CUTOFF_DELAY_NS));
+        }
         long nowNs = clock.getMonotonicNs();
         long idleNs = nowNs - getIdleSinceNs();
         if (findLoginProblem().isPresent()) {

@@ -1,0 +1,44 @@
+package com.wakefield.wex.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.TextFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LoadIT extends SystemTestBase {
+    private static final String ORDERS_HEADER =
+            "time_us,session,action,order_id,orig_order_id,symbol,side,quantity,price,time_in_force\n";
+
+    @Test
+    void shouldEndWhileAnotherClientKeepsFillingItsOrders() throws IOException {
+        writeWorkload("buyer", "0,1,enter,1,,ACME,buy,1000000,10,day\n");
+        writeWorkload(
+                "seller",
+                LongStream.rangeClosed(1, 6_000)
+                        .mapToObj(orderId -> orderId * 50_000 + ",2,enter," + orderId + ",,ACME,sell,1,10,ioc\n")
+                        .collect(joining()));
+        runWex("cluster start --dir D --symbols buyer/symbols.csv --partitions 1 --gateways 1 --publishers 0 --relays 0"
+                + allocatePorts());
+        WexProcess seller = startWex("load --dir D --workload seller --output seller-run --no-warm-up");
+        seller.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("seller-run/run.json")));
+
+        runWex("load --dir D --workload buyer --output buyer-run --no-warm-up");
+
+        assertThat(seller.getHandle().isAlive()).isTrue();
+        assertThat(parseJson(TextFiles.read(workingDirectory.resolve("buyer-run/summary.json")))
+                        .get("fills")
+                        .asInt())
+                .isPositive();
+    }
+
+    private void writeWorkload(String name, String rows) throws IOException {
+        Path directory = Files.createDirectory(workingDirectory.resolve(name));
+        TextFiles.write(directory.resolve("symbols.csv"), "symbol,reference_price\nACME,10\n");
+        TextFiles.write(directory.resolve("orders.csv"), ORDERS_HEADER + rows);
+    }
+}
