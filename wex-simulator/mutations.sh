@@ -17,6 +17,8 @@ check_mutation vote-for-a-shorter-journal Election \
   '&& compareJournals(request) >= 0' ''
 check_mutation vote-twice-in-an-epoch Election \
   'request.epoch() > state.getEpoch()' 'request.epoch() >= state.getEpoch()'
+check_mutation take-over-after-voting Election \
+  'vote.epoch() > state.getEpoch()' 'true'
 check_mutation compare-journals-by-position-only JournalEnd \
   'lastEpoch == other.lastEpoch' 'true'
 check_mutation trust-the-disk-at-start ReplicaState \

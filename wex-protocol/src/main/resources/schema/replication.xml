@@ -101,4 +101,11 @@
   </sbe:message>
 
   <sbe:message name="Halt" id="81" description="Stops the replica set. The payload is a UTF-8 explanation."/>
+
+  <sbe:message name="HandoverVote" id="82" description="The vote of a primary that has stepped down, for its successor.">
+    <field name="epoch" id="1" type="int64" description="The epoch that the successor would lead."/>
+    <field name="lastEpoch" id="2" type="int64"/>
+    <field name="endPosition" id="3" type="int64" description="The vote is valid only for a journal that reaches this."/>
+    <field name="generations" id="4" type="Generations"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -9,10 +9,12 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,6 +36,8 @@ public final class GatewayNode implements Node, Acceptor {
     private final List<PartitionClient> partitions;
     private final MemberConnections connections;
     private final LoginLimiter loginLimiter;
+    private final Network.Listener listener;
+    private final ClientDrain drain;
 
     public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
         this(loop, config, node, MAX_TOTAL_BUFFERED_BYTES);
@@ -47,7 +51,8 @@ public final class GatewayNode implements Node, Acceptor {
                 .toList();
         this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
-        loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
+        this.drain = new ClientDrain(loop);
+        this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
     }
 
     @Override
@@ -57,7 +62,18 @@ public final class GatewayNode implements Node, Acceptor {
 
     @Override
     public boolean isReady() {
-        return partitions.stream().allMatch(PartitionClient::hasPrimary);
+        return !drain.hasStarted() && partitions.stream().allMatch(PartitionClient::hasPrimary);
+    }
+
+    @Override
+    public void startDrain() {
+        listener.close();
+        connections.disconnectAll(drain);
+    }
+
+    @Override
+    public boolean isDrained() {
+        return drain.hasFinished();
     }
 
     @Override

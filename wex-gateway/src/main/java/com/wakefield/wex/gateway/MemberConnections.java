@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,11 @@ final class MemberConnections {
     void remove(MemberConnection connection) {
         getAccountConnections(connection).remove(connection);
         connections.remove(connection);
+    }
+
+    void disconnectAll(ClientDrain drain) {
+        drain.disconnectClients(
+                connections, (member, cause) -> member.getConnection().disconnect(DisconnectReason.CLOSED, cause));
     }
 
     private List<MemberConnection> getAccountConnections(MemberConnection connection) {

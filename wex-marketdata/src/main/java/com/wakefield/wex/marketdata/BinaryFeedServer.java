@@ -26,11 +26,13 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookDecoder;
 import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -60,6 +62,7 @@ final class BinaryFeedServer implements Acceptor {
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final Set<Connection> relayConnections = new LinkedHashSet<>();
     private final BookFrames frames;
+    private final Network.Listener listener;
     private final MutableDirectBuffer batchFrames = new ExpandableArrayBuffer();
     private final BookUpdateBatchEncoder batchEncoder = new BookUpdateBatchEncoder();
     private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
@@ -79,7 +82,7 @@ final class BinaryFeedServer implements Acceptor {
                 .map(relay -> cluster.getNodeCredentials(relay).username())
                 .collect(Collectors.toSet());
         loop.createTimer(() -> relayConnections.forEach(this::sendStatus)).scheduleRepeating(RELAY_STATUS_INTERVAL_NS);
-        loop.listen(endpoint, CONNECTION_OPTIONS, this);
+        this.listener = loop.listen(endpoint, CONNECTION_OPTIONS, this);
     }
 
     /** Tells every client whether this node has all of its upstream, so that they can prefer a node that has. */
@@ -88,6 +91,12 @@ final class BinaryFeedServer implements Acceptor {
             this.ready = ready;
             connections.forEach(this::sendStatus);
         }
+    }
+
+    /** Stops listening, and passes the clients to {@code drain}. */
+    void startDrain(ClientDrain drain) {
+        listener.close();
+        drain.disconnectClients(connections, (client, cause) -> client.disconnect(DisconnectReason.CLOSED, cause));
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -21,6 +22,7 @@ public final class PublisherNode implements Node {
     private final Checkpointer checkpointer;
     private final BinaryFeedServer feedServer;
     private final JournalFollower follower;
+    private final ClientDrain drain;
 
     public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
         List<Listing> listings = cluster.listings().stream()
@@ -31,6 +33,7 @@ public final class PublisherNode implements Node {
         itchFeed = new ItchFeed(loop, disk, cluster, node, books.getEngine());
         checkpointer = new Checkpointer(loop, disk, cluster, node, books.getEngine(), itchFeed);
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
+        drain = new ClientDrain(loop);
         follower = new JournalFollower(loop, cluster, node, checkpointer.restoreState(), new JournalListener());
     }
 
@@ -41,7 +44,18 @@ public final class PublisherNode implements Node {
 
     @Override
     public boolean isReady() {
-        return follower.isCurrent();
+        return !drain.hasStarted() && follower.isCurrent();
+    }
+
+    @Override
+    public void startDrain() {
+        feedServer.startDrain(drain);
+        itchFeed.startDrain(drain);
+    }
+
+    @Override
+    public boolean isDrained() {
+        return drain.hasFinished();
     }
 
     @Override

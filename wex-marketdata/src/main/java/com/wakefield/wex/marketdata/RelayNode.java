@@ -23,6 +23,7 @@ import com.wakefield.wex.marketdata.websocket.WebSocketFeedServer;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -60,6 +61,8 @@ public final class RelayNode implements Node {
     private final Book[] books;
 
     private final BinaryFeedServer server;
+    private final WebSocketFeedServer webSocketServer;
+    private final ClientDrain drain;
 
     public RelayNode(EventLoop loop, ClusterConfig cluster, NodeConfig node) {
         this.name = node.name();
@@ -68,7 +71,9 @@ public final class RelayNode implements Node {
         this.topics = conflator.getTopics();
         this.books = new Book[topics.getCount()];
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
-        new WebSocketFeedServer(loop, cluster, conflator).listen(node.getEndpoint(Service.WEBSOCKET));
+        this.drain = new ClientDrain(loop);
+        this.webSocketServer = new WebSocketFeedServer(loop, cluster, conflator);
+        webSocketServer.listen(node.getEndpoint(Service.WEBSOCKET));
 
         FeedTopology topology = new FeedTopology(cluster);
         List<FeedClient> linksByPartition = new ArrayList<>();
@@ -89,7 +94,18 @@ public final class RelayNode implements Node {
 
     @Override
     public boolean isReady() {
-        return linksByParents.values().stream().allMatch(FeedClient::isReady);
+        return !drain.hasStarted() && linksByParents.values().stream().allMatch(FeedClient::isReady);
+    }
+
+    @Override
+    public void startDrain() {
+        server.startDrain(drain);
+        webSocketServer.startDrain(drain);
+    }
+
+    @Override
+    public boolean isDrained() {
+        return drain.hasFinished();
     }
 
     private static FeedOptions createLinkOptions(ClusterConfig cluster, NodeConfig node, List<Endpoint> parents) {

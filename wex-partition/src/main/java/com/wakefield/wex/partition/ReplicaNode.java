@@ -61,6 +61,21 @@ public final class ReplicaNode implements Node {
     }
 
     @Override
+    public void startHandover() {
+        replica.startHandover();
+    }
+
+    @Override
+    public void startDrain() {
+        replica.startDrain();
+    }
+
+    @Override
+    public boolean isDrained() {
+        return replica.isDrained();
+    }
+
+    @Override
     public void close() {
         replica.close();
     }

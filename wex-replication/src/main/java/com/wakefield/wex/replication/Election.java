@@ -2,6 +2,8 @@ package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
+import com.wakefield.wex.protocol.codec.HandoverVoteEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.VotePhase;
 import com.wakefield.wex.protocol.codec.VoteRequestDecoder;
@@ -32,7 +34,7 @@ final class Election {
     private final ReplicaState state;
     private final PeerSet peerSet;
     private final Storage<?> storage;
-    private final Runnable onElected;
+    private final PrimaryRole primaryRole;
     private final BitSet grantingPeers = new BitSet();
 
     private @Nullable VotePhase phase;
@@ -45,13 +47,18 @@ final class Election {
     private boolean reportedLostEntries;
 
     Election(
-            EventLoop loop, int ownIndex, ReplicaState state, PeerSet peerSet, Storage<?> storage, Runnable onElected) {
+            EventLoop loop,
+            int ownIndex,
+            ReplicaState state,
+            PeerSet peerSet,
+            Storage<?> storage,
+            PrimaryRole primaryRole) {
         this.loop = loop;
         this.ownIndex = ownIndex;
         this.state = state;
         this.peerSet = peerSet;
         this.storage = storage;
-        this.onElected = onElected;
+        this.primaryRole = primaryRole;
     }
 
     void poll(long nowNs) {
@@ -111,7 +118,39 @@ final class Election {
         } else {
             LOG.info("won the {} election of epoch {}", cold ? "cold" : "normal", state.getEpoch());
             cancel();
-            onElected.run();
+            primaryRole.start();
+        }
+    }
+
+    /**
+     * Steps down and votes for {@code successor} in the next epoch, without being asked. The vote follows the last
+     * entry on the same connection, and the successor compares the journals, so the election needs no round trip.
+     */
+    void electSuccessor(Peer successor) {
+        JournalEnd end = storage.getJournalEnd();
+        primaryRole.stop();
+        state.adoptEpoch(state.getEpoch() + 1);
+        startVoteTimeout(successor);
+        successor
+                .getConnection()
+                .append(new HandoverVoteEncoder())
+                .epoch(state.getEpoch())
+                .lastEpoch(end.lastEpoch())
+                .endPosition(end.position())
+                .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
+        successor.getConnection().flush();
+        LOG.info("handed over to {} in epoch {}", successor, state.getEpoch());
+    }
+
+    void onHandoverVote(HandoverVoteDecoder vote) {
+        peerSet.adoptGenerations(vote::generations);
+        boolean elected = vote.epoch() > state.getEpoch()
+                && !state.isRecovering()
+                && !new JournalEnd(vote.lastEpoch(), vote.endPosition()).isAfter(storage.getJournalEnd());
+        state.adoptEpoch(vote.epoch());
+        if (elected) {
+            LOG.info("took over as the primary of epoch {}", state.getEpoch());
+            primaryRole.start();
         }
     }
 

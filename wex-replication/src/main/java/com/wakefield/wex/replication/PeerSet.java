@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -83,6 +84,11 @@ final class PeerSet implements Acceptor {
             }
         }
         return null;
+    }
+
+    /** Returns whether a peer that is the primary or a backup is responding. */
+    boolean hasRecoveredPeer() {
+        return peers.stream().anyMatch(peer -> peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING));
     }
 
     void broadcastStatus() {

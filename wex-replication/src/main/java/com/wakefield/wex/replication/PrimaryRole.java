@@ -18,6 +18,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,10 +62,27 @@ final class PrimaryRole {
     void stepDown(String cause) {
         if (state.isPrimary()) {
             LOG.warn("stepping down as primary: {}", cause);
-            state.setRole(ReplicaRole.BACKUP);
-            journal.discardOpenEntry();
-            streams.clear();
+            stop();
         }
+    }
+
+    void stop() {
+        state.setRole(ReplicaRole.BACKUP);
+        journal.discardOpenEntry();
+        streams.clear();
+    }
+
+    /** Returns a backup that has acknowledged {@code position}, and whose socket has accepted the whole journal. */
+    @Nullable
+    Peer findCurrentBackup(long position) {
+        for (BackupStream stream : streams) {
+            if (stream.storedPosition >= position
+                    && stream.cursor.getPosition() == journal.getEndPosition()
+                    && !stream.connection.isWriteBlocked()) {
+                return stream.peer;
+            }
+        }
+        return null;
     }
 
     void sealEntry() {
@@ -132,9 +150,14 @@ final class PrimaryRole {
         }
     }
 
-    void onAppendAck(AppendAckDecoder ack) {
+    void onAppendAck(Peer peer, AppendAckDecoder ack) {
         if (isPrimaryOf(ack.epoch())) {
             acknowledgedPosition = Math.max(acknowledgedPosition, ack.storedPosition());
+            for (int index = 0; index < streams.size(); index++) {
+                if (streams.get(index).peer == peer) {
+                    streams.get(index).storedPosition = ack.storedPosition();
+                }
+            }
         }
     }
 
@@ -147,6 +170,7 @@ final class PrimaryRole {
         private final Connection connection;
         private final LogCursor cursor;
         private long announcedStoredPosition;
+        private long storedPosition;
 
         BackupStream(Peer peer, long position) {
             this.peer = peer;

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
 import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
 import com.wakefield.wex.protocol.codec.HaltDecoder;
 import com.wakefield.wex.protocol.codec.HaltEncoder;
+import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
@@ -55,6 +56,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     private final PrimaryRole primaryRole;
     private final BackupRole backupRole;
     private final Election election;
+    private final Handover handover;
     private final SnapshotTransfer<S> snapshotTransfer;
     private final LogRepairer journalRepairer;
     private final LogRepairer outputRepairer;
@@ -65,6 +67,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     private ReplicaRole servingRole = ReplicaRole.RECOVERING;
     private long servingEpoch;
     private long staleAfterNs;
+    private boolean draining;
 
     /** Opens the data on {@code disk} and starts to connect to the other replicas. */
     public Replica(
@@ -85,7 +88,8 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         primaryRole = new PrimaryRole(loop, state, peerSet, storage);
         snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, this::stopServing);
         backupRole = new BackupRole(state, peerSet, storage, snapshotTransfer, this::halt);
-        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole::start);
+        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole);
+        handover = new Handover(state, primaryRole, election, storage);
         journalRepairer = new LogRepairer(loop, storage.getJournal(), peerSet.getPeers(), this::getSavedPosition);
         outputRepairer =
                 new LogRepairer(loop, getOutputLog(), peerSet.getPeers(), getOutputLog()::getSubmittedPosition);
@@ -109,7 +113,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /**
      * Returns the role toward consumers. It is PRIMARY only once all entries of earlier epochs are applied, and
-     * RECOVERING whenever the state machine may be far behind.
+     * RECOVERING whenever the state machine may be far behind, or a backup is draining.
      */
     public ReplicaRole getServingRole() {
         return servingRole;
@@ -188,6 +192,25 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         }
     }
 
+    /** Makes a backup the primary, if this replica is the primary and a backup catches up within two seconds. */
+    public void startHandover() {
+        handover.start(loop.getNowNs());
+    }
+
+    /**
+     * Prepares for a stop. From now on, this replica hands over whenever it is the primary, and serves no consumers as
+     * a backup. It still votes and counts as a copy.
+     */
+    public void startDrain() {
+        draining = true;
+    }
+
+    /** Returns whether a draining replica has nothing to wait for: a peer is the primary, or none can become it. */
+    public boolean isDrained() {
+        boolean hasLeft = servingRole == ReplicaRole.RECOVERING && peerSet.findPrimary() != null;
+        return hasLeft || !peerSet.hasRecoveredPeer();
+    }
+
     @Override
     public int doWork(long nowNs) {
         int workCount = 0;
@@ -197,6 +220,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         } else {
             backupRole.doWork();
         }
+        if (draining && state.isPrimary() && peerSet.hasRecoveredPeer()) {
+            handover.start(nowNs);
+        }
+        workCount += handover.poll(nowNs);
         if (broadcastRole != state.getRole()) {
             broadcastRole = state.getRole();
             peerSet.broadcastStatus();
@@ -220,7 +247,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         if (isServingPrimary || backupRole.isCurrent(nowNs)) {
             staleAfterNs = nowNs + MAX_STALENESS_NS;
         }
-        if (state.isRecovering() || nowNs >= staleAfterNs) {
+        if (state.isRecovering() || nowNs >= staleAfterNs || (draining && !isServingPrimary)) {
             return ReplicaRole.RECOVERING;
         }
         return isServingPrimary ? ReplicaRole.PRIMARY : ReplicaRole.BACKUP;
@@ -302,12 +329,14 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
             Connection connection = peer.getConnection();
             switch (frame.getType()) {
                 case AppendDecoder.TEMPLATE_ID -> backupRole.onAppend(peer, frame);
-                case AppendAckDecoder.TEMPLATE_ID -> primaryRole.onAppendAck(frame.decode(ackDecoder));
+                case AppendAckDecoder.TEMPLATE_ID -> primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
                 case PeerStatusDecoder.TEMPLATE_ID -> onStatus(peer, frame.decode(statusDecoder));
                 case VoteRequestDecoder.TEMPLATE_ID ->
                     election.onVoteRequest(peer, frame.decode(new VoteRequestDecoder()));
                 case VoteResponseDecoder.TEMPLATE_ID ->
                     election.onVoteResponse(peer, frame.decode(new VoteResponseDecoder()));
+                case HandoverVoteDecoder.TEMPLATE_ID ->
+                    election.onHandoverVote(frame.decode(new HandoverVoteDecoder()));
                 case FollowRequestDecoder.TEMPLATE_ID ->
                     primaryRole.onFollowRequest(peer, frame.decode(new FollowRequestDecoder()));
                 case FollowResponseDecoder.TEMPLATE_ID ->

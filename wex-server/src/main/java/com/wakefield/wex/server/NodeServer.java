@@ -1,5 +1,7 @@
 package com.wakefield.wex.server;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
@@ -30,6 +32,7 @@ public final class NodeServer {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final String DATA_LOCK_FILE_NAME = "node.lock";
+    private static final long DRAIN_TIMEOUT_SECONDS = 5;
 
     private final ClusterDirectory directory;
     private final NodeConfig nodeConfig;
@@ -41,7 +44,10 @@ public final class NodeServer {
         this.nodeConfig = nodeConfig;
     }
 
-    /** Runs the node until the JVM shuts down, as on SIGTERM. A failure on any thread halts the process. */
+    /**
+     * Runs the node until the JVM shuts down, as on SIGTERM, and then drains it. A failure on any thread halts the
+     * process.
+     */
     public void run() {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopAndWait, "shutdown"));
@@ -93,9 +99,19 @@ public final class NodeServer {
             affinity.pinCurrentThread();
         }
         loop.runUntil(() -> stopRequested, spinNs);
+        drainNode(loop, node, spinNs);
 
         CloseHelper.closeAll(loop, node, healthServer, affinity, dataLock, pidFile);
         LOG.info("stopped {}", name);
+    }
+
+    private static void drainNode(EventLoop loop, Node node, long spinNs) {
+        long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
+        node.startDrain();
+        loop.runUntil(() -> node.isDrained() || loop.getNowNs() >= deadlineNs, spinNs);
+        if (!node.isDrained()) {
+            LOG.warn("stopping although the drain has not finished after {} s", DRAIN_TIMEOUT_SECONDS);
+        }
     }
 
     private Node createNode(EventLoop loop, Disk disk, ClusterConfig config) {

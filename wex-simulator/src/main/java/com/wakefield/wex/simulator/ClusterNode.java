@@ -14,6 +14,7 @@ import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one production node of a {@link SimulatedCluster}. */
@@ -30,6 +31,7 @@ final class ClusterNode extends SupervisedProcess {
     private final SimulatedCluster cluster;
     private NodeConfig config;
     private @Nullable Node node;
+    private @Nullable Node stoppingNode;
     private DataState dataState = DataState.INTACT;
     private boolean checksInvariants = true;
 
@@ -57,6 +59,22 @@ final class ClusterNode extends SupervisedProcess {
 
     boolean hasRole(Node.Role role) {
         return node != null && node.getRole() == role;
+    }
+
+    /** Runs {@code action} on the node's event loop, if the node is running. */
+    void runOnNode(Consumer<Node> action) {
+        Node running = node;
+        if (running != null) {
+            getProcess().execute(() -> action.accept(running));
+        }
+    }
+
+    /** Drains the node and then ends its process, as SIGTERM does. */
+    void stopGracefully() {
+        runOnNode(running -> {
+            running.startDrain();
+            stoppingNode = running;
+        });
     }
 
     /** Records that data was lost or corrupted. The mark remains until a later process is ready. */
@@ -112,6 +130,9 @@ final class ClusterNode extends SupervisedProcess {
             invariantCheck.run();
             if (dataState == DataState.REPAIRING && isReady()) {
                 dataState = DataState.INTACT;
+            }
+            if (started == stoppingNode && started.isDrained()) {
+                cluster.getSimulation().schedule(0, process::crash);
             }
         });
         process.addExitHook(() -> {

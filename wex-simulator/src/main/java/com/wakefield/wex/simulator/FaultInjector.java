@@ -71,6 +71,8 @@ final class FaultInjector {
                 getReplicaSet(target).stream()
                         .filter(replica -> replica.hasRole(Node.Role.PRIMARY))
                         .forEach(this::isolatePrimary);
+            case HANDOVER -> getReplicaSet(target).forEach(replica -> replica.runOnNode(Node::startHandover));
+            case GRACEFUL_STOP -> stopGracefully((ClusterNode) target);
             case REPLICA_SET_CRASH -> getReplicaSet(target).forEach(ClusterNode::crash);
             case REPLICA_SET_POWER_LOSS -> getReplicaSet(target).forEach(this::cutPower);
             case REPLACE_MACHINE -> replaceMachine((ClusterNode) target);
@@ -108,6 +110,7 @@ final class FaultInjector {
                     PAUSE,
                     RESET_CONNECTIONS,
                     SLOW_WORKERS,
+                    GRACEFUL_STOP,
                     STANDBY_LOGIN,
                     RETRY_AND_RECONNECT -> target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
@@ -150,6 +153,12 @@ final class FaultInjector {
     private void crashAtSystemCall(SimulatedProcess process) {
         process.crashAtSystemCall((int) simulation.drawLogUniform(1, 100));
         undoSchedule.add(() -> process.crashAtSystemCall(0));
+    }
+
+    /** Like a supervisor, kills the process if it has not stopped within a timeout. */
+    private void stopGracefully(ClusterNode node) {
+        node.stopGracefully();
+        undoSchedule.add(node.getProcess()::crash);
     }
 
     private void pause(SimulatedProcess process) {

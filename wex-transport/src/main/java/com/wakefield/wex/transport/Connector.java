@@ -42,6 +42,7 @@ public final class Connector implements AutoCloseable {
         this.handler = handler;
         this.retryTimer = loop.createTimer(this::reconnect);
         this.connection = connect();
+        loop.getRedirects().addConnector(this);
     }
 
     /** Returns the newest connection. Append to it only while it {@linkplain Connection#isOpen is open}. */
@@ -58,6 +59,7 @@ public final class Connector implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        loop.getRedirects().removeConnector(this);
         retryTimer.cancel();
         connection.close();
     }

@@ -33,6 +33,7 @@ public final class EventLoop implements AutoCloseable {
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final StageLatencies stageLatencies = new StageLatencies();
+    private final EndpointRedirects redirects = new EndpointRedirects();
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
@@ -64,6 +65,10 @@ public final class EventLoop implements AutoCloseable {
 
     public StageLatencies getStageLatencies() {
         return stageLatencies;
+    }
+
+    public EndpointRedirects getRedirects() {
+        return redirects;
     }
 
     /** Adds {@code agent} after the existing agents. */
@@ -102,7 +107,7 @@ public final class EventLoop implements AutoCloseable {
     public Connection connect(
             Endpoint endpoint, ConnectionOptions options, Credentials credentials, ConnectionHandler handler) {
         ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, handler);
-        return new Connection(this, network.connect(endpoint), options, handshake);
+        return new Connection(this, network.connect(redirects.resolveEndpoint(endpoint)), options, handshake);
     }
 
     /**

@@ -20,6 +20,19 @@ public interface Node extends AutoCloseable {
 
     /** Passes the node's figures to {@code sink}. It runs on the loop's thread, so it must take only microseconds. */
     default void collectMetrics(MetricSink sink) {}
+    /** Makes a backup the primary, if this node is a primary. Call this on the loop's thread. */
+    default void startHandover() {}
+
+    /**
+     * Starts to move this node's clients and its role as primary to other nodes. The node takes no new clients until it
+     * restarts. Call this on the loop's thread.
+     */
+    default void startDrain() {}
+
+    /** Returns whether nothing is left to move after {@link #startDrain}. Call this on the loop's thread. */
+    default boolean isDrained() {
+        return true;
+    }
 
     /** Releases files and native memory. Call this after closing the event loop. */
     @Override

@@ -7,6 +7,8 @@ import com.wakefield.wex.config.NodeConfig;
 record Fault(Type type, NodeConfig node) {
     enum Type {
         KILL,
+        /** SIGTERM: a primary hands over, and any other node drains. */
+        STOP,
         PAUSE,
         /** Nothing passes between the node and other nodes, and no connection is closed. */
         CUT_LINKS,

@@ -59,6 +59,11 @@ final class FaultInjector {
         cluster.killNodes(nodes);
     }
 
+    void stopNodes(List<NodeConfig> nodes) throws IOException {
+        recordFaults(Fault.Type.STOP, nodes);
+        cluster.terminateNodes(nodes);
+    }
+
     void restartNodes(List<NodeConfig> nodes) throws IOException {
         logEvent("restart", nodes);
         for (NodeConfig node : nodes) {

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  */
 final class RandomFaults implements Callable<Void> {
     /** No fault starts this close to the end of the peak, so that feeds can be held to their deadline there. */
-    private static final Duration RECOVERY_TIME = Duration.ofSeconds(7);
+    static final Duration RECOVERY_TIME = Duration.ofSeconds(7);
 
     private static final int MAX_INTERVAL_MS = 2_000;
     private static final double MIN_DURATION_MS = 10;
@@ -111,6 +111,11 @@ final class RandomFaults implements Callable<Void> {
         switch (type) {
             case KILL -> {
                 injector.killNodes(List.of(node));
+                Thread.sleep(durationMs);
+                injector.restartNodes(List.of(node));
+            }
+            case STOP -> {
+                injector.stopNodes(List.of(node));
                 Thread.sleep(durationMs);
                 injector.restartNodes(List.of(node));
             }

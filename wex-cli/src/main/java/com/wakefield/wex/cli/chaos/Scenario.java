@@ -85,6 +85,21 @@ enum Scenario {
         }
     },
 
+    /** SIGTERM to every primary, repeated as soon as the replicas are ready again. */
+    REPEATED_HANDOVER {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            do {
+                List<NodeConfig> primaries = injector.findPrimaries();
+                injector.stopNodes(primaries);
+                injector.restartNodes(primaries);
+                injector.waitUntilReady(primaries);
+            } while (load.getTimeUntilPeakEnd().compareTo(RandomFaults.RECOVERY_TIME) > 0);
+        }
+    },
+
     /** kill -9 of all three replicas of a partition at once. */
     REPLICA_SET_KILL {
         @Override

@@ -87,9 +87,12 @@ public final class LocalCluster {
 
     /** Sends SIGKILL to all of {@code nodes} at once, and waits until they have ended. */
     public synchronized void killNodes(List<NodeConfig> nodes) {
-        requireNoExit();
-        Processes.killAll(nodes.stream().map(this::getProcess).toList());
-        nodes.forEach(children::remove);
+        Processes.killAll(removeChildren(nodes));
+    }
+
+    /** Sends SIGTERM to all of {@code nodes} at once, and waits until they have drained and ended. */
+    public void terminateNodes(List<NodeConfig> nodes) {
+        Processes.terminateAll(removeChildren(nodes));
     }
 
     /** Sends SIGSTOP or SIGCONT to {@code nodes}, in their order, and waits until it has taken effect. */
@@ -126,6 +129,13 @@ public final class LocalCluster {
             }
         }
         return children.size() - previousCount;
+    }
+
+    private synchronized List<ProcessHandle> removeChildren(List<NodeConfig> nodes) {
+        requireNoExit();
+        List<ProcessHandle> processes = nodes.stream().map(this::getProcess).toList();
+        nodes.forEach(children::remove);
+        return processes;
     }
 
     private synchronized ProcessHandle getProcess(NodeConfig node) {

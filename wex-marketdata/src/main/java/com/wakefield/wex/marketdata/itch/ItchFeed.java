@@ -6,6 +6,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ public final class ItchFeed implements AutoCloseable {
         if (!current) {
             itchServer.disconnectAll("this publisher is not current");
         }
+    }
+
+    /** Stops listening for ITCH readers, and passes them to {@code drain}. */
+    public void startDrain(ClientDrain drain) {
+        itchServer.startDrain(drain);
     }
 
     /** Returns whether the stored messages reach {@code position}. Any thread may call this. */

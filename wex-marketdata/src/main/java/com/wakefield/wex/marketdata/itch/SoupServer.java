@@ -8,7 +8,9 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.Agent;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ final class SoupServer implements Agent {
     private final List<Account> accounts;
     private final int maxReaderCount;
     private final CursorFactory cursorFactory;
+    private final Network.Listener listener;
     private final List<SoupConnection> readers = new ArrayList<>();
     private final UnauthenticatedConnections<SoupConnection> unauthenticated =
             new UnauthenticatedConnections<>(SoupConnection::disconnect);
@@ -45,7 +48,7 @@ final class SoupServer implements Agent {
         this.accounts = cluster.getAccounts(AccessProtocol.ITCH);
         this.maxReaderCount = maxReaderCount;
         this.cursorFactory = cursorFactory;
-        loop.getNetwork()
+        this.listener = loop.getNetwork()
                 .listen(
                         node.getEndpoint(service),
                         socket -> unauthenticated.add(new SoupConnection(loop, socket, this)));
@@ -94,6 +97,11 @@ final class SoupServer implements Agent {
     void removeConnection(SoupConnection connection) {
         unauthenticated.remove(connection);
         readers.remove(connection);
+    }
+
+    void startDrain(ClientDrain drain) {
+        listener.close();
+        drain.disconnectClients(readers, SoupConnection::disconnect);
     }
 
     void disconnectAll(String cause) {

@@ -16,13 +16,18 @@ import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +50,8 @@ public final class WebSocketFeedServer {
             new UnauthenticatedConnections<>(WebSocketConnection::disconnect);
     private final byte[] loggedInMessage;
     private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
+    private final Set<WebSocketConnection> connections = new LinkedHashSet<>();
+    private Network.@Nullable Listener listener;
 
     public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Conflator conflator) {
         this.loop = loop;
@@ -58,7 +65,13 @@ public final class WebSocketFeedServer {
     public void listen(Endpoint endpoint) {
         // Loads Netty's classes now, so that the first client does not pause every other subscriber.
         WebSocketConnection.createChannel().finishAndReleaseAll();
-        loop.getNetwork().listen(endpoint, Subscriber::new);
+        listener = loop.getNetwork().listen(endpoint, Subscriber::new);
+    }
+
+    /** Stops listening, and passes the clients to {@code drain}. */
+    public void startDrain(ClientDrain drain) {
+        CloseHelper.close(listener);
+        drain.disconnectClients(connections, WebSocketConnection::disconnect);
     }
 
     private boolean isAuthorized(String username, String password) {
@@ -86,6 +99,7 @@ public final class WebSocketFeedServer {
             setDeadline(LOGIN_TIMEOUT_NS);
             checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
             unauthenticated.add(connection);
+            connections.add(connection);
         }
 
         @Override
@@ -118,6 +132,7 @@ public final class WebSocketFeedServer {
         @Override
         public void onClose() {
             unauthenticated.remove(connection);
+            connections.remove(connection);
             checkTimer.cancel();
             keepaliveTimer.cancel();
             if (session != null) {

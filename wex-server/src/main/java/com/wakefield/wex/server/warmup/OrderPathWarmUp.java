@@ -33,12 +33,13 @@ import org.agrona.IoUtil;
 
 /**
  * Makes the JVM compile the order path before the node starts. It runs a private one-partition exchange in this
- * process, on loopback sockets and temporary files, through bursts, overload and failovers. Without it, the first
- * seconds of trading, the first surge and the first failover would each run in the interpreter.
+ * process, on loopback sockets and temporary files, through bursts, overload, handovers and failovers. Without it, the
+ * first seconds of trading, the first surge and the first failover would each run in the interpreter.
  */
 public final class OrderPathWarmUp {
     private static final int ROUND_COUNT = 6;
     private static final int REQUESTS_PER_ROUND = 50_000;
+    private static final int REQUESTS_PER_HANDOVER = 3_000;
     private static final long ROUND_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
     private static final int SYMBOL_COUNT = 200;
     private static final int SESSION_COUNT = 16;
@@ -101,8 +102,13 @@ public final class OrderPathWarmUp {
                         running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
                 long endNs = clientLoop.getClock().getMonotonicNs() + ROUND_TIMEOUT_NS;
                 int requestCount = 0;
+                int nextHandoverCount = REQUESTS_PER_HANDOVER;
                 while (requestCount < REQUESTS_PER_ROUND && clientLoop.getNowNs() < endNs) {
                     requestCount += traffic.sendBurst();
+                    if (requestCount >= nextHandoverCount) {
+                        nextHandoverCount += REQUESTS_PER_HANDOVER;
+                        nodes.forEach(running -> running.node().startHandover());
+                    }
                     clientLoop.runOnce(0);
                     runNodes();
                 }

@@ -1,0 +1,62 @@
+package com.wakefield.wex.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a primary hands over, and to which backup. The primary keeps sequencing until a backup has acknowledged
+ * an entry written after the request, so an unresponsive or lagging backup is never chosen.
+ */
+final class Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+    private static final long TIMEOUT_SECONDS = 2;
+
+    private final ReplicaState state;
+    private final PrimaryRole primaryRole;
+    private final Election election;
+    private final Storage<?> storage;
+
+    private boolean requested;
+    private long deadlineNs;
+    private long probePosition;
+
+    Handover(ReplicaState state, PrimaryRole primaryRole, Election election, Storage<?> storage) {
+        this.state = state;
+        this.primaryRole = primaryRole;
+        this.election = election;
+        this.storage = storage;
+    }
+
+    /** Has no effect unless this replica is the primary and no handover is under way. */
+    void start(long nowNs) {
+        if (state.isPrimary() && !requested) {
+            requested = true;
+            deadlineNs = nowNs + SECONDS.toNanos(TIMEOUT_SECONDS);
+            probePosition = 0;
+        }
+    }
+
+    /** Call this when the journal has no open entry. Returns a work count. */
+    int poll(long nowNs) {
+        requested &= state.isPrimary();
+        if (!requested) {
+            return 0;
+        }
+        if (probePosition == 0) {
+            primaryRole.sealEntry();
+            probePosition = storage.getJournal().getEndPosition();
+            return 1;
+        }
+        Peer successor = primaryRole.findCurrentBackup(probePosition);
+        if (successor != null) {
+            requested = false;
+            election.electSuccessor(successor);
+        } else if (nowNs >= deadlineNs) {
+            requested = false;
+            LOG.warn("cannot hand over: no backup has caught up within {} s", TIMEOUT_SECONDS);
+        }
+        return 0;
+    }
+}
