@@ -43,6 +43,13 @@
     <validValue name="FOK">2</validValue>
   </enum>
 
+  <enum name="SelfTradePrevention" encodingType="uint8">
+    <validValue name="NONE">0</validValue>
+    <validValue name="CANCEL_NEWEST">1</validValue>
+    <validValue name="CANCEL_OLDEST">2</validValue>
+    <validValue name="CANCEL_BOTH">3</validValue>
+  </enum>
+
   <composite name="Request" description="An order message. Fields that its action does not use are zero.">
     <type name="requestId" primitiveType="int64" description="Chosen by the member and echoed in the answer."/>
     <type name="orderId" primitiveType="int64" description="The new client order ID; 0 in a new cancel."/>
@@ -54,6 +61,6 @@
     <ref name="side" type="Side"/>
     <ref name="orderType" type="OrderType"/>
     <ref name="timeInForce" type="TimeInForce"/>
-    <type name="reserved" primitiveType="uint8" description="Must be 0."/>
+    <type name="flags" primitiveType="uint8" description="Bits 0 and 1: SelfTradePrevention. Bit 2: post-only."/>
   </composite>
 </types>

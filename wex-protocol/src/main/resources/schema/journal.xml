@@ -4,6 +4,10 @@
   package="com.wakefield.wex.protocol.codec" id="3" version="0" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
+  <types>
+    <type name="OperatorName" primitiveType="char" length="32" characterEncoding="UTF-8"/>
+  </types>
+
   <sbe:message name="StartDayInput" id="30" description="The first input of a journal.">
     <field name="tradingDay" id="1" type="int32"/>
     <field name="maxOpenOrdersPerSession" id="2" type="int32"/>
@@ -16,6 +20,7 @@
     <field name="referencePrice" id="2" type="int32"/>
   </sbe:message>
 
+  <!-- Has the same optional payload as Login. -->
   <sbe:message name="LoginInput" id="32" description="Fences lower login numbers. No effect unless it is the highest.">
     <field name="loginToken" id="1" type="int64" description="Distinguishes logins with equal numbers."/>
     <field name="session" id="2" type="int32"/>
@@ -36,4 +41,44 @@
     <field name="linkId" id="1" type="int64"/>
     <field name="linkSequence" id="2" type="int64" description="Of the last input before this one."/>
   </sbe:message>
+
+  <sbe:message name="SymbolRulesInput" id="36" description="Adds a symbol unless it is listed, and sets its collar.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="referencePrice" id="2" type="int32" description="Ignored if the symbol is listed."/>
+    <field name="collarBasisPoints" id="3" type="uint16" description="0 for no collar."/>
+  </sbe:message>
+
+  <sbe:message name="SessionRulesInput" id="37" description="Sets a trading session's member and order limits.">
+    <field name="memberId" id="1" type="int64"/>
+    <field name="maxOrderNotional" id="2" type="int64" description="In units of $0.0001; 0 for no limit."/>
+    <field name="maxOrderQuantity" id="3" type="int32" description="0 for no limit."/>
+    <field name="session" id="4" type="int32"/>
+    <field name="selfTradePrevention" id="5" type="SelfTradePrevention" description="For orders that choose none."/>
+  </sbe:message>
+
+  <sbe:message name="MarketHoursInput" id="38" description="Opens the market, or closes it and expires all orders.">
+    <field name="open" id="1" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="HaltInput" id="39" description="Halts or resumes. No effect if the symbol is not listed.">
+    <field name="symbol" id="1" type="int64" description="0 for the market."/>
+    <field name="halted" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="KillSwitchInput" id="40" description="Blocks a member and cancels its orders, or unblocks it.">
+    <field name="memberId" id="1" type="int64"/>
+    <field name="blocked" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="DisconnectInput" id="41" description="Cancels a session's orders, unless it has logged in again.">
+    <field name="session" id="1" type="int32"/>
+    <field name="loginNumber" id="2" type="int32" description="The login whose grace period has ended."/>
+  </sbe:message>
+
+  <sbe:message name="AuditInput" id="42" description="Follows a command's inputs. The payload is its UTF-8 text.">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="operatorName" id="2" type="OperatorName"/>
+  </sbe:message>
+
+  <sbe:message name="RecoveryNoticeInput" id="43" description="Tells each trading session that entries may be lost."/>
 </sbe:messageSchema>

@@ -26,11 +26,17 @@
       <validValue name="NOT_OPEN">8</validValue>
       <validValue name="BUSY">9</validValue>
       <validValue name="UNAVAILABLE">10</validValue>
+      <validValue name="NOTICE">11</validValue>
     </enum>
     <enum name="Reason" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="UNFILLED_REMAINDER">1</validValue>
       <validValue name="MASS_CANCEL">2</validValue>
+      <validValue name="SELF_TRADE">3</validValue>
+      <validValue name="KILL_SWITCH">4</validValue>
+      <validValue name="DISCONNECTED">5</validValue>
+      <validValue name="MARKET_CLOSED">6</validValue>
+      <validValue name="PRICE_COLLAR">7</validValue>
       <validValue name="UNKNOWN_SYMBOL">10</validValue>
       <validValue name="INVALID_SIDE">11</validValue>
       <validValue name="INVALID_ORDER_TYPE">12</validValue>
@@ -40,6 +46,12 @@
       <validValue name="OPEN_ORDER_LIMIT">16</validValue>
       <validValue name="INVALID_ORDER_ID">17</validValue>
       <validValue name="READ_ONLY_SESSION">18</validValue>
+      <validValue name="POST_ONLY">19</validValue>
+      <validValue name="HALTED">20</validValue>
+      <validValue name="QUANTITY_LIMIT">21</validValue>
+      <validValue name="NOTIONAL_LIMIT">22</validValue>
+      <validValue name="RATE_LIMIT">23</validValue>
+      <validValue name="PARTITION_RECOVERED">40</validValue>
     </enum>
     <enum name="Liquidity" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -54,7 +66,7 @@
     <field name="partition" id="3" type="uint16"/>
   </sbe:message>
 
-  <sbe:message name="Login" id="11">
+  <sbe:message name="Login" id="11" description="The optional payload is the int32 cancelOnDisconnectMs.">
     <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
     <field name="loginNumber" id="2" type="int32"/>
     <field name="replayStart" id="3" type="ReplayStart" description="Applies to streams without a ResumeStream."/>

@@ -54,4 +54,9 @@
   <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">
     <field name="savedPosition" id="1" type="int64" description="The end of the replica's saved entries."/>
   </sbe:message>
+
+  <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">
+    <field name="loginToken" id="1" type="int64"/>
+    <field name="connected" id="2" type="BooleanType"/>
+  </sbe:message>
 </sbe:messageSchema>

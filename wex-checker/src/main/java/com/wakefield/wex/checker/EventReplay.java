@@ -67,6 +67,10 @@ final class EventReplay {
             findings.addViolations(shard.findings.getViolations());
             replays.addAll(shard.symbols.values());
         }
+        replays.forEach(replay -> findings.addViolations(replay.getViolations()));
+        findings.addOmission(
+                "symbols with cancels by self-trade prevention or a collar, whose matching needs the journals",
+                replays.stream().filter(SymbolReplay::needsJournal).count());
         findings.addOmission(
                 "matching of reports that follow an event outside these histories",
                 replays.stream().mapToLong(SymbolReplay::getUncheckedEventCount).sum());
@@ -83,7 +87,7 @@ final class EventReplay {
     private EventReplay replayShard(List<? extends History> histories, Map<Long, List<FeedDigest>> feedsBySymbol) {
         feedsBySymbol.forEach((symbol, feeds) -> {
             if (coversSymbol(symbol)) {
-                symbols.put(symbol, new SymbolReplay(symbol, feeds, findings));
+                symbols.put(symbol, new SymbolReplay(symbol, feeds));
             }
         });
         HistoryMerger.mergeByTime(
@@ -99,8 +103,7 @@ final class EventReplay {
         if (report.reportType() == ReportType.FILLED) {
             pairFill(report);
         }
-        SymbolReplay replay =
-                symbols.computeIfAbsent(report.symbol(), symbol -> new SymbolReplay(symbol, List.of(), findings));
+        SymbolReplay replay = symbols.computeIfAbsent(report.symbol(), symbol -> new SymbolReplay(symbol, List.of()));
         bufferedEventCount -= replay.getBufferedEventCount();
         replay.addEvent(report, terms);
         bufferedEventCount += replay.getBufferedEventCount();

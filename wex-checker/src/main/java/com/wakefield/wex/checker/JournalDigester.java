@@ -11,10 +11,13 @@ import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -138,6 +141,10 @@ final class JournalDigester {
 
     private void onInput(long timestampNs, Frame input) {
         exchange.onInput(timestampNs, input);
+        if (input.getType() == HaltInputDecoder.TEMPLATE_ID || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID) {
+            // A change of status is an event without a report.
+            changedFeeds.addAll(feeds.values());
+        }
         for (FeedVerifier feed : changedFeeds) {
             feed.onInputEnd(timestampNs);
         }
@@ -147,6 +154,8 @@ final class JournalDigester {
             getSession(input.decode(new LoginInputDecoder()).session()).hasher.addCheckpoint();
         } else if (input.getType() == ListSymbolInputDecoder.TEMPLATE_ID) {
             addFeedVerifier(input.decode(new ListSymbolInputDecoder()).symbol());
+        } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
+            addFeedVerifier(input.decode(new SymbolRulesInputDecoder()).symbol());
         }
     }
 

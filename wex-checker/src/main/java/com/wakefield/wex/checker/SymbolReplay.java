@@ -2,8 +2,10 @@ package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.FeedDigest;
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -16,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks the matching of one symbol without a journal. The first event of each input says what the input was, so the
  * reference book can execute the inputs in the order of their symbol sequences, up to the first one that is missing.
+ *
+ * <p>Histories hold neither the members of sessions nor the collars, so a symbol is not checked if self-trade
+ * prevention or a collar has changed its matching.
  */
 final class SymbolReplay {
     private final ReferenceBook book;
     private final FeedVerifier feeds;
-    private final Findings findings;
+    private final Findings findings = new Findings();
 
     /** Events that were received before the reference book reached them, by key. */
     private Long2ObjectHashMap<ReceivedEvent> receivedEvents = new Long2ObjectHashMap<>();
@@ -33,8 +38,12 @@ final class SymbolReplay {
     /** Set at the first wrong event, because the later ones would only repeat that violation. */
     private boolean diverged;
 
-    SymbolReplay(long symbol, List<FeedDigest> recordedFeeds, Findings findings) {
-        this.findings = findings;
+    private long divergedSequence = Long.MAX_VALUE;
+
+    /** The first cancel that replaced a trade. Another session may receive a later, differing event before it. */
+    private long firstProtectionSequence = Long.MAX_VALUE;
+
+    SymbolReplay(long symbol, List<FeedDigest> recordedFeeds) {
         this.book = new ReferenceBook(symbol, this::onExpectedReport);
         this.feeds = new FeedVerifier(book, recordedFeeds, new PartitionOutages(), findings);
     }
@@ -42,6 +51,9 @@ final class SymbolReplay {
     /** Adds a received event. {@code terms} are those of the request that it answers. */
     void addEvent(ReportDecoder report, RequestTerms terms) {
         SymbolEvent event = SymbolEvent.fromReport(report);
+        if (event.reason() == Reason.SELF_TRADE || event.reason() == Reason.PRICE_COLLAR) {
+            firstProtectionSequence = Math.min(firstProtectionSequence, event.symbolSequence());
+        }
         if (diverged) {
             discardedEventCount++;
         } else if (event.symbolSequence() <= book.getSymbolSequence()) {
@@ -51,6 +63,14 @@ final class SymbolReplay {
         } else if (event.symbolSequence() == book.getSymbolSequence() + 1) {
             executeReceivedInputs();
         }
+    }
+
+    boolean needsJournal() {
+        return firstProtectionSequence != Long.MAX_VALUE && firstProtectionSequence <= divergedSequence;
+    }
+
+    List<Violations> getViolations() {
+        return needsJournal() ? List.of() : findings.getViolations();
     }
 
     int getBufferedEventCount() {
@@ -95,7 +115,8 @@ final class SymbolReplay {
                     order.side(),
                     event.quantity(),
                     event.price(),
-                    terms.timeInForce());
+                    terms.timeInForce(),
+                    OrderFlags.NONE);
         } else if (event.type() == ReportType.REPLACED && open) {
             book.replaceOrder(order.session(), order.firstOrderId(), order.orderId(), event.quantity(), event.price());
         } else if (event.type() == ReportType.CANCELED && open && event.reason() != Reason.UNFILLED_REMAINDER) {
@@ -118,6 +139,7 @@ final class SymbolReplay {
     private void compareEvents(SymbolEvent received, @Nullable SymbolEvent expected) {
         if (!diverged && !received.equals(expected)) {
             diverged = true;
+            divergedSequence = received.symbolSequence();
             findings.addViolation(
                     Promise.EVENT_SEQUENCE,
                     Symbols.decode(book.getSymbol()) + ": received " + received

@@ -2,6 +2,7 @@ package com.wakefield.wex.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -27,6 +28,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.DirectBuffer;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
@@ -99,11 +101,12 @@ final class SessionConnection implements ConnectionHandler {
         }
         // After the first login, a stream whose start was never received may hold reports of this object's requests.
         boolean hasLoggedInBefore = session != 0;
-        connection
-                .append(new LoginEncoder())
-                .tradingDay(options.tradingDay())
+        LoginEncoder encoder = new LoginEncoder();
+        DirectBuffer login = CancelOnDisconnect.allocateLogin(encoder, options.cancelOnDisconnectMs());
+        encoder.tradingDay(options.tradingDay())
                 .loginNumber(++loginNumber)
                 .replayStart(hasLoggedInBefore ? ReplayStart.START_OF_DAY : options.replayStart());
+        connection.appendFrames(login, 0, login.capacity());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.wakefield.wex.client;
 
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
@@ -12,20 +13,42 @@ import java.util.List;
  * @param tradingDay YYYYMMDD; the exchange refuses a login for another day
  * @param replayStart where the streams without a resume position start
  * @param resumePositions from {@link TradingSession#getStreamPositions} of an earlier process
+ * @param cancelOnDisconnectMs the exchange cancels the session's orders once it has been disconnected for this long; 0
+ *     for the member's setting, which is off by default
  */
 public record SessionOptions(
         List<Endpoint> gateways,
         Credentials credentials,
         int tradingDay,
         ReplayStart replayStart,
-        List<StreamPosition> resumePositions) {
+        List<StreamPosition> resumePositions,
+        int cancelOnDisconnectMs) {
     public SessionOptions {
         gateways = List.copyOf(gateways);
         resumePositions = List.copyOf(resumePositions);
+        if (!CancelOnDisconnect.isValidGracePeriod(cancelOnDisconnectMs)) {
+            throw new IllegalArgumentException("cancelOnDisconnectMs " + cancelOnDisconnectMs + " must be from 0 to "
+                    + CancelOnDisconnect.MAX_GRACE_PERIOD_MS);
+        }
+    }
+
+    /** Creates options that leave cancel on disconnect to the member's setting. */
+    public SessionOptions(
+            List<Endpoint> gateways,
+            Credentials credentials,
+            int tradingDay,
+            ReplayStart replayStart,
+            List<StreamPosition> resumePositions) {
+        this(gateways, credentials, tradingDay, replayStart, resumePositions, CancelOnDisconnect.OFF);
     }
 
     /** Creates options that deliver every report of the day, so that a restarted program misses no fill. */
     public SessionOptions(List<Endpoint> gateways, Credentials credentials, int tradingDay) {
         this(gateways, credentials, tradingDay, ReplayStart.START_OF_DAY, List.of());
+    }
+
+    /** Returns a copy with cancel on disconnect. A failover from a silent gateway takes 2 s, so allow 5 s or more. */
+    public SessionOptions withCancelOnDisconnectMs(int gracePeriodMs) {
+        return new SessionOptions(gateways, credentials, tradingDay, replayStart, resumePositions, gracePeriodMs);
     }
 }

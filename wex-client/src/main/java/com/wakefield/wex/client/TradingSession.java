@@ -1,5 +1,6 @@
 package com.wakefield.wex.client;
 
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -37,19 +38,32 @@ public final class TradingSession implements AutoCloseable {
 
     /** Enters a limit order. */
     public long enter(long orderId, long symbol, Side side, int quantity, int price, TimeInForce timeInForce) {
+        return enter(orderId, symbol, side, quantity, price, timeInForce, OrderFlags.NONE);
+    }
+
+    /** Enters a limit order with {@link OrderFlags}. */
+    public long enter(
+            long orderId, long symbol, Side side, int quantity, int price, TimeInForce timeInForce, int flags) {
         startRequest(Action.ENTER, orderId, symbol, quantity)
                 .side(side)
                 .price(price)
-                .timeInForce(timeInForce);
+                .timeInForce(timeInForce)
+                .flags((short) flags);
         return send(requestDecoder);
     }
 
     /** Enters a market order. What cannot trade at once is canceled. */
     public long enterMarket(long orderId, long symbol, Side side, int quantity, TimeInForce timeInForce) {
+        return enterMarket(orderId, symbol, side, quantity, timeInForce, OrderFlags.NONE);
+    }
+
+    /** Enters a market order with {@link OrderFlags}. */
+    public long enterMarket(long orderId, long symbol, Side side, int quantity, TimeInForce timeInForce, int flags) {
         startRequest(Action.ENTER, orderId, symbol, quantity)
                 .side(side)
                 .orderType(OrderType.MARKET)
-                .timeInForce(timeInForce);
+                .timeInForce(timeInForce)
+                .flags((short) flags);
         return send(requestDecoder);
     }
 
@@ -113,7 +127,7 @@ public final class TradingSession implements AutoCloseable {
         return connection.getStreamPositions();
     }
 
-    /** Logs out. Open orders stay in the book, and unanswered requests may or may not take effect. */
+    /** Logs out. Unanswered requests may or may not take effect. Only cancel on disconnect removes the open orders. */
     @Override
     public void close() {
         connection.close();
@@ -129,6 +143,7 @@ public final class TradingSession implements AutoCloseable {
                 .price(0)
                 .side(Side.NONE)
                 .orderType(OrderType.LIMIT)
-                .timeInForce(TimeInForce.DAY);
+                .timeInForce(TimeInForce.DAY)
+                .flags((short) OrderFlags.NONE);
     }
 }

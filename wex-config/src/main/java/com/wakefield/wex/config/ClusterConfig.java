@@ -1,13 +1,18 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.transport.Credentials;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Everything that a node reads from the cluster directory.
  *
  * @param tradingDay YYYYMMDD
  * @param clusterSecret the password of links between nodes
+ * @param members the rows of members.csv; see {@link #getMemberRules}
  */
 public record ClusterConfig(
         int tradingDay,
@@ -16,14 +21,16 @@ public record ClusterConfig(
         List<Listing> listings,
         List<Account> accounts,
         String clusterSecret,
-        TlsSettings tls) {
+        TlsSettings tls,
+        List<MemberRules> members) {
     public ClusterConfig {
         nodes = List.copyOf(nodes);
         listings = List.copyOf(listings);
         accounts = List.copyOf(accounts);
+        members = List.copyOf(members);
     }
 
-    /** Describes a cluster without TLS. */
+    /** Describes a cluster without TLS, in which no member has protections. */
     public ClusterConfig(
             int tradingDay,
             ClusterSettings settings,
@@ -31,7 +38,7 @@ public record ClusterConfig(
             List<Listing> listings,
             List<Account> accounts,
             String clusterSecret) {
-        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE);
+        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE, List.of());
     }
 
     public int getPartitionCount() {
@@ -58,6 +65,27 @@ public record ClusterConfig(
         return accounts.stream()
                 .filter(account -> account.protocol() == protocol)
                 .toList();
+    }
+
+    /** Returns the rules of every member that has an account, by name, with the defaults for those without a row. */
+    public Map<String, MemberRules> getMemberRules() {
+        Map<String, MemberRules> rulesByMember = new LinkedHashMap<>();
+        members.forEach(rules -> rulesByMember.put(rules.member(), rules));
+        accounts.forEach(account -> rulesByMember.computeIfAbsent(account.member(), MemberRules::createDefault));
+        return rulesByMember;
+    }
+
+    /** Returns what the matchers enforce, by trading session. */
+    public Map<Integer, SessionRules> getSessionRules() {
+        Map<String, MemberRules> rulesByMember = getMemberRules();
+        Map<Integer, SessionRules> rulesBySession = new LinkedHashMap<>();
+        for (Account account : accounts) {
+            if (account.protocol().isTrading()) {
+                MemberRules rules = Objects.requireNonNull(rulesByMember.get(account.member()));
+                rulesBySession.put(account.session(), rules.toSessionRules());
+            }
+        }
+        return rulesBySession;
     }
 
     /** Returns what {@code node} authenticates with when it connects to another node. */

@@ -64,14 +64,16 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     /** Reads the reference data and the secrets. */
     public ClusterConfig loadConfig() {
         int partitionCount = NodeCounts.of(getNodes()).partitions();
+        List<Account> accounts = CredentialsFile.read(path.resolve(CredentialsFile.NAME));
         return new ClusterConfig(
                 clusterFile.tradingDay(),
                 clusterFile.settings(),
                 getNodes(),
                 SymbolsFile.readAssigned(path.resolve(SymbolsFile.NAME), partitionCount),
-                CredentialsFile.read(path.resolve(CredentialsFile.NAME)),
+                accounts,
                 readSecret(),
-                clusterFile.tls());
+                clusterFile.tls(),
+                MembersFile.read(path.resolve(MembersFile.NAME), accounts));
     }
 
     public List<NodeConfig> getNodes() {

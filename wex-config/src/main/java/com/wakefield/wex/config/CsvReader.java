@@ -69,6 +69,18 @@ public final class CsvReader implements AutoCloseable {
         return column;
     }
 
+    /** Fails if the header names a column that is not one of {@code knownColumns}. */
+    public void rejectOtherColumns(List<String> knownColumns) {
+        for (String name : header.columnNames()) {
+            if (!name.isEmpty() && !knownColumns.contains(name)) {
+                throw new InputException(
+                        file,
+                        header.lineNumber(),
+                        "unknown column " + name + "; expected any of " + String.join(", ", knownColumns));
+            }
+        }
+    }
+
     /** Advances to the next row that has a value. Returns false at the end of the file. */
     public boolean nextRow() {
         long lineNumber = getLineNumber();

@@ -63,8 +63,7 @@ public final class Listings {
         for (int index : indexesByWeight) {
             Listing listing = listings.get(index);
             PartitionLoad load = loads.remove();
-            assigned.set(
-                    index, new Listing(listing.symbol(), listing.referencePrice(), listing.weight(), load.partition));
+            assigned.set(index, listing.withPartition(load.partition));
             loads.add(new PartitionLoad(load.partition, load.weight + listing.weight(), load.symbolCount + 1));
         }
         return assigned;

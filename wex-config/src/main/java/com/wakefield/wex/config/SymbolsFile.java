@@ -9,11 +9,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 
-/** symbols.csv: {@code symbol,reference_price}, optionally {@code weight}, and in a cluster also {@code partition}. */
+/**
+ * symbols.csv: {@code symbol,reference_price}, optionally {@code weight} and {@code collar_percent}, and in a cluster
+ * also {@code partition}.
+ */
 public final class SymbolsFile {
     public static final String NAME = "symbols.csv";
+
+    private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,2}0*)?) ?%?");
 
     private SymbolsFile() {}
 
@@ -27,14 +34,32 @@ public final class SymbolsFile {
     /** Writes {@code listings}, with a partition column if they are assigned to partitions. */
     public static void write(Path file, List<Listing> listings) {
         boolean assigned = listings.stream().anyMatch(listing -> listing.partition() != NodeConfig.NO_PARTITION);
-        StringBuilder text = new StringBuilder("symbol,reference_price,weight" + (assigned ? ",partition\n" : "\n"));
+        boolean hasCollars = listings.stream().anyMatch(listing -> listing.collarBasisPoints() != 0);
+        StringBuilder text = new StringBuilder("symbol,reference_price,weight")
+                .append(assigned ? ",partition" : "")
+                .append(hasCollars ? ",collar_percent\n" : "\n");
         for (Listing listing : listings) {
             String weight =
                     BigDecimal.valueOf(listing.weight()).stripTrailingZeros().toPlainString();
             text.append(CSVFormat.DEFAULT.format(listing.symbol(), Prices.format(listing.referencePrice()), weight))
-                    .append(assigned ? "," + listing.partition() + "\n" : "\n");
+                    .append(assigned ? "," + listing.partition() : "")
+                    .append(hasCollars ? "," + BigDecimal.valueOf(listing.collarBasisPoints(), 2) + "\n" : "\n");
         }
         TextFiles.write(file, text);
+    }
+
+    /**
+     * Converts a percentage, such as {@code 7.5} or {@code 7.5%}, to basis points.
+     *
+     * @throws IllegalArgumentException if it is not from 0 to 100 with at most two decimal places
+     */
+    public static int parseCollarPercent(String text) {
+        Matcher percent = PERCENT.matcher(text);
+        if (!percent.matches()) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' must be from 0 to 100 with at most two decimal places, such as 7.5");
+        }
+        return new BigDecimal(percent.group(1)).movePointRight(2).intValueExact();
     }
 
     /** Reads a cluster's file, which assigns every symbol to one of {@code partitionCount} partitions. */
@@ -49,6 +74,7 @@ public final class SymbolsFile {
         int symbolColumn = csv.findColumn("symbol");
         int priceColumn = csv.findColumn("reference_price");
         int weightColumn = csv.findColumn("weight");
+        int collarColumn = csv.findColumn("collar_percent");
         List<Listing> listings = new ArrayList<>();
         Map<String, Long> lineNumbers = new HashMap<>();
         while (csv.nextRow()) {
@@ -60,7 +86,8 @@ public final class SymbolsFile {
             int price = csv.parseValue(priceColumn, SymbolsFile::parseReferencePrice);
             double weight =
                     weightColumn == CsvReader.NO_COLUMN ? 1 : csv.parseValue(weightColumn, SymbolsFile::parseWeight);
-            listings.add(new Listing(symbol, price, weight, partitionReader.getAsInt()));
+            int collar = csv.isEmpty(collarColumn) ? 0 : csv.parseValue(collarColumn, SymbolsFile::parseCollarPercent);
+            listings.add(new Listing(symbol, price, weight, partitionReader.getAsInt(), collar));
         }
         if (listings.stream().noneMatch(listing -> listing.weight() > 0)) {
             throw new InputException(file, "expected at least one symbol with a weight above 0");

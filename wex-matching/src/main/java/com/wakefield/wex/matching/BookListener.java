@@ -1,10 +1,11 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.Side;
 
 /**
- * Receives each change of the resting orders. The methods correspond to the Nasdaq ITCH messages A, E, X, D and U. A
- * replace that trades is a deletion, then executions, then an addition if a remainder rests.
+ * Receives each change of the resting orders. The order methods correspond to the Nasdaq ITCH messages A, E, X, D and
+ * U. A replace that trades is a deletion, then executions, then an addition if a remainder rests.
  */
 public interface BookListener {
     /** An order starts to rest, with the {@code quantity} that its trades on arrival left open. */
@@ -21,4 +22,10 @@ public interface BookListener {
 
     /** An order lost its priority without trading, and rests under a new ID with {@code quantity} shares open. */
     void onOrderReplaced(OrderBook book, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity);
+
+    /** {@link OrderBook#getStatus()} has changed. That is an event of the symbol, with its own sequence number. */
+    default void onStatusChanged(OrderBook book) {}
+
+    /** The status of the whole market has changed. {@link #onStatusChanged} follows for each affected book. */
+    default void onMarketStatusChanged(MarketStatus status) {}
 }

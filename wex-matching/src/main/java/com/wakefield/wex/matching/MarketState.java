@@ -1,13 +1,18 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.SessionRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.agrona.BitUtil;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a partition's journal determines: what the rules act on, and what a snapshot holds. */
@@ -23,12 +28,22 @@ final class MarketState implements AutoCloseable {
     final OrderIndex orderIndex = new OrderIndex(memory, orders);
     final List<OrderBook> books = new ArrayList<>();
     final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
+    final LongHashSet blockedMemberIds = new LongHashSet();
+    final LongHashSet commandIds = new LongHashSet();
+
+    /** The listing indexes of the books that have a collar or are not open. Orders in others skip those checks. */
+    final BitSet restrictedBooks = new BitSet();
+
+    /** The sessions whose current login has cancel on disconnect. */
+    final BitSet cancelOnDisconnectSessions = new BitSet();
 
     int tradingDay;
     int partition;
     int maxOpenOrdersPerSession;
     long exchangeOrderCount;
     long matchCount;
+    boolean isMarketClosed;
+    boolean isMarketHalted;
 
     private @Nullable Session[] sessions = new Session[0];
 
@@ -45,8 +60,34 @@ final class MarketState implements AutoCloseable {
             book = new OrderBook(levels, bookTable.getAddress(listingIndex), listingIndex, referencePrice);
             books.add(book);
             levels.setSymbolCount(books.size());
+            updateRestrictions(book);
         }
         return book;
+    }
+
+    MarketStatus getMarketStatus() {
+        if (isMarketClosed) {
+            return MarketStatus.CLOSED;
+        }
+        return isMarketHalted ? MarketStatus.HALTED : MarketStatus.OPEN;
+    }
+
+    /** Call this after a change of the market's status, or of the halt or the collar of {@code book}. */
+    void updateRestrictions(OrderBook book) {
+        book.status = book.isHalted && !isMarketClosed ? MarketStatus.HALTED : getMarketStatus();
+        restrictedBooks.set(book.getListingIndex(), book.status != MarketStatus.OPEN || book.collarBasisPoints != 0);
+    }
+
+    /** Call this after a change of the rules of {@code session}, or of its member's kill switch. */
+    void updateRestrictions(Session session) {
+        SessionRules rules = session.rules;
+        if (rules != null) {
+            session.memberId = rules.memberId();
+            session.selfTradeFlags = rules.selfTradePrevention().value();
+            session.isRestricted = rules.maxOrderQuantity() != 0
+                    || rules.maxOrderNotional() != 0
+                    || blockedMemberIds.contains(rules.memberId());
+        }
     }
 
     @Nullable
@@ -73,6 +114,15 @@ final class MarketState implements AutoCloseable {
             sessions[id] = new Session(id);
         }
         return getSession(id);
+    }
+
+    void setGracePeriodMs(Session session, int gracePeriodMs) {
+        session.gracePeriodMs = gracePeriodMs;
+        cancelOnDisconnectSessions.set(session.id, gracePeriodMs != CancelOnDisconnect.OFF);
+    }
+
+    long getMemberId(long order) {
+        return getSession(Order.getSession(order)).memberId;
     }
 
     long getBookSide(long order) {

@@ -1,11 +1,18 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.codec.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 
-/** A mass cancel request and its progress. */
+/** A mass cancel of one session's orders, and its progress. Only a member's has the fields of a request. */
 final class MassCancel {
+    /** {@link Reason#MASS_CANCEL} if the member requested it. */
+    Reason reason = Reason.MASS_CANCEL;
+
+    /** Covers the orders whose first ID is at most this. */
+    long maxFirstOrderId;
+
     int session;
     long requestId;
     int queuedUs;
@@ -27,9 +34,11 @@ final class MassCancel {
         output.writeInt(canceledCount);
         output.writeInt(nextListingIndex);
         output.writeInt(endListingIndex);
+        output.writeByte(reason.value());
+        output.writeLong(maxFirstOrderId);
     }
 
-    static MassCancel read(DataInput input) throws IOException {
+    static MassCancel read(DataInput input, boolean hasProtections) throws IOException {
         MassCancel massCancel = new MassCancel();
         massCancel.session = input.readInt();
         massCancel.requestId = input.readLong();
@@ -39,6 +48,8 @@ final class MassCancel {
         massCancel.canceledCount = input.readInt();
         massCancel.nextListingIndex = input.readInt();
         massCancel.endListingIndex = input.readInt();
+        massCancel.reason = hasProtections ? Reason.get(input.readByte()) : Reason.MASS_CANCEL;
+        massCancel.maxFirstOrderId = hasProtections ? input.readLong() : massCancel.orderId - 1;
         return massCancel;
     }
 }

@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.Reason;
+import java.util.List;
 
 /** Runs mass cancels in steps of bounded size. */
 final class MassCanceler {
@@ -24,6 +25,7 @@ final class MassCanceler {
         spare.requestId = request.requestId;
         spare.queuedUs = request.queuedUs;
         spare.orderId = request.orderId;
+        spare.maxFirstOrderId = request.orderId - 1;
         spare.symbol = request.symbol;
         spare.canceledCount = 0;
         spare.nextListingIndex = request.isListed() ? request.listingIndex : 0;
@@ -33,6 +35,28 @@ final class MassCanceler {
         if (!runStep(spare)) {
             state.unfinishedMassCancels.add(spare);
             spare = new MassCancel();
+        }
+    }
+
+    /**
+     * Cancels the open orders of {@code sessions} on the exchange's initiative. Only the first session that has any
+     * runs a step now, which bounds the work of this input.
+     */
+    void cancelOpenOrders(List<Session> sessions, Reason reason) {
+        boolean hasRunStep = false;
+        for (Session session : sessions) {
+            if (session.openOrderCount == 0) {
+                continue;
+            }
+            MassCancel massCancel = new MassCancel();
+            massCancel.reason = reason;
+            massCancel.session = session.id;
+            massCancel.maxFirstOrderId = session.highestOrderId;
+            massCancel.endListingIndex = state.books.size();
+            if (hasRunStep || !runStep(massCancel)) {
+                state.unfinishedMassCancels.add(massCancel);
+            }
+            hasRunStep = true;
         }
     }
 
@@ -50,17 +74,13 @@ final class MassCanceler {
         while (massCancel.nextListingIndex < massCancel.endListingIndex && session.openOrderCount > 0) {
             int handle = session.getOldestOrder(massCancel.nextListingIndex);
             if (handle == RecordPool.NULL
-                    || Order.getFirstOrderId(state.orders.getAddress(handle)) >= massCancel.orderId) {
+                    || Order.getFirstOrderId(state.orders.getAddress(handle)) > massCancel.maxFirstOrderId) {
                 massCancel.nextListingIndex++;
             } else if (massCancel.canceledCount == stepEndCount) {
                 return false;
             } else {
                 matcher.cancelDownTo(
-                        session,
-                        state.bookTable.getAddress(massCancel.nextListingIndex),
-                        handle,
-                        0,
-                        Reason.MASS_CANCEL);
+                        session, state.bookTable.getAddress(massCancel.nextListingIndex), handle, 0, massCancel.reason);
                 massCancel.canceledCount++;
             }
         }

@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import static com.wakefield.wex.matching.RecordPool.NULL;
 
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -13,6 +14,7 @@ final class Matcher {
     private final MarketState state;
     private final RecordPool orders;
     private final ReportWriter reports;
+    private final Protections protections;
     private final SweepPrefetcher sweepPrefetcher;
     private @Nullable BookListener bookListener;
 
@@ -20,6 +22,7 @@ final class Matcher {
         this.state = state;
         this.orders = state.orders;
         this.reports = reports;
+        protections = new Protections(state);
         sweepPrefetcher = new SweepPrefetcher(state);
     }
 
@@ -29,11 +32,7 @@ final class Matcher {
 
     void enterOrder(Session session, Request request) {
         long book = state.bookTable.getAddress(request.listingIndex);
-        boolean mayRest = request.orderType == Request.LIMIT && request.timeInForce == Request.DAY;
-        Reason reason = RequestValidator.validateEnter(request);
-        if (reason == Reason.NONE && session.openOrderCount >= state.maxOpenOrdersPerSession && mayRest) {
-            reason = Reason.OPEN_ORDER_LIMIT;
-        }
+        Reason reason = checkEnter(session, request);
         if (reason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
             return;
@@ -42,7 +41,7 @@ final class Matcher {
         int price = request.price;
         int handle = orders.allocate();
         long order = orders.getAddress(handle);
-        Order.initialize(order, session.id, request.orderId, request.listingIndex, request.side);
+        Order.initialize(order, session.id, request.orderId, request.listingIndex, request.side, request.flags);
         Order.setOrderId(order, request.orderId);
         Order.setExchangeOrderId(order, state.assignExchangeOrderId());
         Order.setOpenQuantity(order, request.quantity);
@@ -50,25 +49,18 @@ final class Matcher {
         Book.recordEvent(book, reports.getTimestampNs());
         reports.reportAccepted(session, book, order, price);
 
-        long oppositeSide = Book.getOppositeSide(book, request.side);
-        int limitKey = request.getLimitKey(oppositeSide);
-        if (request.timeInForce != Request.FOK || state.levels.canFill(oppositeSide, limitKey, request.quantity)) {
-            matchOrder(session, book, order, oppositeSide, limitKey);
+        if (request.mayRest()) {
+            matchOrder(session, book, order, price, BookSide.toKey(Book.getOppositeSide(book, request.side), price));
+        } else {
+            matchImmediateOrder(session, request, book, order);
         }
-
-        int remainder = Order.getOpenQuantity(order);
-        if (mayRest && remainder > 0) {
+        if (Order.getOpenQuantity(order) > 0) {
             state.registerOrder(session, handle, order);
             state.levels.addOrder(Book.getSide(book, request.side), handle, order, price);
             publishAddition(order, price);
-            return;
+        } else {
+            orders.free(handle);
         }
-        if (remainder > 0) {
-            Order.setOpenQuantity(order, 0);
-            Book.recordEvent(book, reports.getTimestampNs());
-            reports.reportCanceled(session, book, order, remainder, price, Reason.UNFILLED_REMAINDER);
-        }
-        orders.free(handle);
     }
 
     void cancelOrder(Session session, Request request) {
@@ -99,6 +91,11 @@ final class Matcher {
             return;
         }
         long order = orders.getAddress(handle);
+        Reason reason = protections.checkOrder(session, request, Order.getSide(order), Order.getFlags(order));
+        if (reason != Reason.NONE) {
+            reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return;
+        }
         long side = Book.getSide(book, Order.getSide(order));
         int price = request.price;
         int openQuantity = getUnfilledQuantity(order, request.quantity);
@@ -121,6 +118,41 @@ final class Matcher {
         releaseIfClosed(session, handle, order);
     }
 
+    private Reason checkEnter(Session session, Request request) {
+        Reason reason = RequestValidator.validateEnter(request);
+        if (reason != Reason.NONE) {
+            return reason;
+        }
+        if (session.openOrderCount >= state.maxOpenOrdersPerSession && request.mayRest()) {
+            return Reason.OPEN_ORDER_LIMIT;
+        }
+        return protections.checkOrder(session, request, request.side, request.flags);
+    }
+
+    /** Trades an order that may not rest, and cancels its remainder. */
+    private void matchImmediateOrder(Session session, Request request, long book, long order) {
+        long oppositeSide = Book.getOppositeSide(book, request.side);
+        int limitKey = protections.getLimitKey(request, oppositeSide);
+        Reason reason = request.timeInForce == Request.FOK
+                ? protections.checkFillOrKill(session, request, oppositeSide, limitKey)
+                : Reason.NONE;
+        if (reason == Reason.NONE) {
+            matchOrder(session, book, order, request.price, limitKey);
+            boolean reachedCollar = BookSide.getBestKey(oppositeSide) <= request.getLimitKey(oppositeSide);
+            reason = reachedCollar ? Reason.PRICE_COLLAR : Reason.UNFILLED_REMAINDER;
+        }
+        if (Order.getOpenQuantity(order) > 0) {
+            cancelIncomingOrder(session, book, order, request.price, reason);
+        }
+    }
+
+    private void cancelIncomingOrder(Session session, long book, long order, int price, Reason reason) {
+        int remainder = Order.getOpenQuantity(order);
+        Order.setOpenQuantity(order, 0);
+        Book.recordEvent(book, reports.getTimestampNs());
+        reports.reportCanceled(session, book, order, remainder, price, reason);
+    }
+
     /** Trades or queues a replaced order that has lost its priority. */
     private void reenterOrder(Session session, long book, int handle, int price, long previousExchangeOrderId) {
         long order = orders.getAddress(handle);
@@ -141,7 +173,7 @@ final class Matcher {
         if (bookListener != null) {
             bookListener.onOrderDeleted(getBookView(order), previousExchangeOrderId);
         }
-        matchOrder(session, book, order, oppositeSide, BookSide.toKey(oppositeSide, price));
+        matchOrder(session, book, order, price, BookSide.toKey(oppositeSide, price));
         if (Order.getOpenQuantity(order) > 0) {
             state.levels.addOrder(side, handle, order, price);
             publishAddition(order, price);
@@ -162,16 +194,28 @@ final class Matcher {
         return handle;
     }
 
-    private void matchOrder(Session session, long book, long incoming, long oppositeSide, int limitKey) {
+    private void matchOrder(Session session, long book, long incoming, int price, int limitKey) {
+        long oppositeSide = Book.getOppositeSide(book, Order.getSide(incoming));
         int tradeCount = 0;
         while (BookSide.getBestKey(oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
             sweepPrefetcher.prefetchLevels(oppositeSide, tradeCount++);
-            executeTrade(session, book, incoming, oppositeSide);
+            int restingHandle = state.levels.getFirstOrder(oppositeSide);
+            long resting = orders.getAddress(restingHandle);
+            int selfTradeFlags = session.resolveSelfTradeFlags(Order.getFlags(incoming));
+            if (selfTradeFlags == OrderFlags.NONE || state.getMemberId(resting) != session.memberId) {
+                executeTrade(session, book, incoming, oppositeSide, restingHandle);
+                continue;
+            }
+            if ((selfTradeFlags & OrderFlags.CANCEL_OLDEST) != 0) {
+                cancelDownTo(state.getSession(Order.getSession(resting)), book, restingHandle, 0, Reason.SELF_TRADE);
+            }
+            if ((selfTradeFlags & OrderFlags.CANCEL_NEWEST) != 0) {
+                cancelIncomingOrder(session, book, incoming, price, Reason.SELF_TRADE);
+            }
         }
     }
 
-    private void executeTrade(Session session, long book, long incoming, long oppositeSide) {
-        int restingHandle = state.levels.getFirstOrder(oppositeSide);
+    private void executeTrade(Session session, long book, long incoming, long oppositeSide, int restingHandle) {
         long resting = orders.getAddress(restingHandle);
         Session restingSession = state.getSession(Order.getSession(resting));
         int price = Order.getPrice(resting);

@@ -3,21 +3,19 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
-import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
-import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +34,22 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         }
     }
 
+    private static final Session UNKNOWN_SESSION = new Session(0);
+
     private final MarketState state = new MarketState();
     private final List<OrderBook> books = Collections.unmodifiableList(state.books);
-    private final StartDayInputDecoder startDayInput = new StartDayInputDecoder();
-    private final ListSymbolInputDecoder listSymbolInput = new ListSymbolInputDecoder();
-    private final LoginInputDecoder loginInput = new LoginInputDecoder();
     private final Frame entryInput = new Frame();
     private final ReportWriter reports;
     private final Matcher matcher;
-    private final MassCanceler massCanceler;
+    private final MarketControl control;
     private final RequestQueue requests;
     private boolean isClosed;
 
     public MatchingEngine(ReportListener listener) {
         reports = new ReportWriter(listener);
         matcher = new Matcher(state, reports);
-        massCanceler = new MassCanceler(state, matcher, reports);
+        MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
+        control = new MarketControl(state, massCanceler, reports);
         requests = new RequestQueue(state, matcher, massCanceler, reports);
     }
 
@@ -107,26 +105,55 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
 
     /** Returns the current login number of {@code session}, or 0 if it has never logged in. */
     public int getLoginNumber(int session) {
-        Session found = state.findSession(session);
-        return found == null ? 0 : found.loginNumber;
+        return getSessionOrDefault(session).loginNumber;
     }
 
     /** Returns the token of the current login of {@code session}, or 0. */
     public long getLoginToken(int session) {
-        Session found = state.findSession(session);
-        return found == null ? 0 : found.loginToken;
+        return getSessionOrDefault(session).loginToken;
     }
 
     /** Returns the mark of {@code session}, or 0. */
     public long getHighestOrderId(int session) {
-        Session found = state.findSession(session);
-        return found == null ? 0 : found.highestOrderId;
+        return getSessionOrDefault(session).highestOrderId;
     }
 
     /** Returns the sequence number of the latest report to {@code session}, or 0. */
     public long getLastReportSequence(int session) {
-        Session found = state.findSession(session);
-        return found == null ? 0 : found.lastReportSequence;
+        return getSessionOrDefault(session).lastReportSequence;
+    }
+
+    public int getOpenOrderCount(int session) {
+        return getSessionOrDefault(session).openOrderCount;
+    }
+
+    /** Returns the journaled rules of {@code session}, or null. */
+    public @Nullable SessionRules findSessionRules(int session) {
+        return getSessionOrDefault(session).rules;
+    }
+
+    /** Returns the grace period of cancel on disconnect for the current login of {@code session}, or 0. */
+    public int getGracePeriodMs(int session) {
+        return getSessionOrDefault(session).gracePeriodMs;
+    }
+
+    /** Returns the lowest session above {@code previousSession} that has cancel on disconnect, or -1. */
+    public int findNextCancelOnDisconnectSession(int previousSession) {
+        return state.cancelOnDisconnectSessions.nextSetBit(previousSession + 1);
+    }
+
+    /** Returns the status of the market as a whole. A symbol may be halted while it is open. */
+    public MarketStatus getMarketStatus() {
+        return state.getMarketStatus();
+    }
+
+    public boolean isMemberBlocked(long memberId) {
+        return state.blockedMemberIds.contains(memberId);
+    }
+
+    /** Returns whether the {@code AuditInput} of {@code commandId}, and thus the whole command, has been applied. */
+    public boolean hasCommand(long commandId) {
+        return state.commandIds.contains(commandId);
     }
 
     /** Returns the book of {@code symbol}, or null if it is not listed. */
@@ -157,6 +184,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
 
     public void setBookListener(@Nullable BookListener listener) {
         matcher.setBookListener(listener);
+        control.setBookListener(listener);
     }
 
     /** Allocates and touches memory for {@code orderCount} resting orders, so that they cause no page faults later. */
@@ -197,44 +225,13 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
             requests.add(input);
         } else if (input.getType() != LinkProgressInputDecoder.TEMPLATE_ID) {
             requests.flush();
-            onControlInput(input);
+            control.applyInput(input);
             reports.flush();
         }
     }
 
-    private void onControlInput(Frame input) {
-        switch (input.getType()) {
-            case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueOldestMassCancel();
-            case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(loginInput));
-            case ListSymbolInputDecoder.TEMPLATE_ID -> onListSymbol(input.decode(listSymbolInput));
-            case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(startDayInput));
-            default -> throw input.createUnexpectedTypeException();
-        }
-    }
-
-    private void onLogin(LoginInputDecoder input) {
-        if (input.loginNumber() > getLoginNumber(input.session())) {
-            Session session = state.findOrAddSession(input.session());
-            session.loginNumber = input.loginNumber();
-            session.loginToken = input.loginToken();
-        }
-    }
-
-    private void onListSymbol(ListSymbolInputDecoder input) {
-        state.findOrAddBook(input.symbol(), input.referencePrice());
-    }
-
-    private void onStartDay(StartDayInputDecoder input) {
-        if (input.rulesVersion() != MarketRules.VERSION) {
-            throw new IllegalStateException(
-                    "journal has rulesVersion " + input.rulesVersion() + ", expected " + MarketRules.VERSION);
-        }
-        if (state.tradingDay == 0) {
-            state.tradingDay = input.tradingDay();
-            state.partition = input.partition();
-            state.maxOpenOrdersPerSession = input.maxOpenOrdersPerSession();
-            reports.setPartition(state.partition);
-        }
+    private Session getSessionOrDefault(int session) {
+        return Objects.requireNonNullElse(state.findSession(session), UNKNOWN_SESSION);
     }
 
     private void checkOpen() {

@@ -19,6 +19,7 @@ import org.agrona.UnsafeApi;
  *     56     4  listing index of the symbol
  *     60     2  session
  *     62     1  side, as on the wire
+ *     63     1  flags, as on the wire
  * </pre>
  */
 final class Order {
@@ -36,15 +37,17 @@ final class Order {
     private static final int LISTING_INDEX_OFFSET = 56;
     private static final int SESSION_OFFSET = 60;
     private static final int SIDE_OFFSET = 62;
+    private static final int FLAGS_OFFSET = 63;
 
     private Order() {}
 
     /** Sets the fields that never change. */
-    static void initialize(long order, int session, long firstOrderId, int listingIndex, short side) {
+    static void initialize(long order, int session, long firstOrderId, int listingIndex, short side, int flags) {
         UnsafeApi.putLong(order + FIRST_ORDER_ID_OFFSET, firstOrderId);
         UnsafeApi.putInt(order + LISTING_INDEX_OFFSET, listingIndex);
         UnsafeApi.putChar(order + SESSION_OFFSET, (char) session);
         UnsafeApi.putByte(order + SIDE_OFFSET, (byte) side);
+        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) flags);
     }
 
     static long getFirstOrderId(long order) {
@@ -61,6 +64,10 @@ final class Order {
 
     static short getSide(long order) {
         return UnsafeApi.getByte(order + SIDE_OFFSET);
+    }
+
+    static int getFlags(long order) {
+        return UnsafeApi.getByte(order + FLAGS_OFFSET);
     }
 
     static int getPrice(long order) {

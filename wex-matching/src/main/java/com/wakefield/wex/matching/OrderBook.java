@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -10,6 +11,12 @@ import java.io.IOException;
  * may be halfway through a sweep or a replace.
  */
 public final class OrderBook {
+    MarketStatus status = MarketStatus.OPEN;
+    int collarBasisPoints;
+
+    /** The symbol's own halt, which outlasts a halt or a close of the market. */
+    boolean isHalted;
+
     private final int listingIndex;
     private final long symbol;
     private final int referencePrice;
@@ -44,6 +51,15 @@ public final class OrderBook {
 
     public int getReferencePrice() {
         return referencePrice;
+    }
+
+    public MarketStatus getStatus() {
+        return status;
+    }
+
+    /** Returns the width of the price collar, or 0 if there is none. */
+    public int getCollarBasisPoints() {
+        return collarBasisPoints;
     }
 
     /** Returns the sequence number of the symbol's latest event, or 0. */
@@ -90,6 +106,10 @@ public final class OrderBook {
                     order -> visitor.onOrder(
                             Order.getExchangeOrderId(order), Order.getPrice(order), Order.getOpenQuantity(order)));
         }
+    }
+
+    int getLastOrReferencePrice() {
+        return tradeCount == 0 ? referencePrice : lastTradePrice;
     }
 
     void recordTrade(int price, int quantity) {

@@ -53,15 +53,26 @@ final class PriceLevels {
         return OrderList.getFirst(getLevel(side, BookSide.getBestKey(side)));
     }
 
-    /** Returns whether the levels up to {@code limitKey} hold at least {@code quantity} shares. */
-    boolean canFill(long side, int limitKey, int quantity) {
-        long missingQuantity = quantity;
-        for (int key = BookSide.getBestKey(side);
-                key <= limitKey && missingQuantity > 0;
-                key = findNextKey(side, key)) {
-            missingQuantity -= Level.getQuantity(getLevel(side, key));
+    /** Returns the handle of the order after {@code order} in priority, or {@code NULL} past {@code limitKey}. */
+    int findNextOrder(long side, long order, int limitKey) {
+        int handle = OrderList.getNext(order, Order.LEVEL_LINKS_OFFSET);
+        if (handle != NULL) {
+            return handle;
         }
-        return missingQuantity <= 0;
+        int key = findNextKey(side, BookSide.toKey(side, Order.getPrice(order)));
+        return key <= limitKey ? OrderList.getFirst(getLevel(side, key)) : NULL;
+    }
+
+    /** Returns the key at which the levels add up to {@code quantity}, or {@code NO_KEY} if past {@code limitKey}. */
+    int findFillKey(long side, int limitKey, int quantity) {
+        long missingQuantity = quantity;
+        for (int key = BookSide.getBestKey(side); key <= limitKey; key = findNextKey(side, key)) {
+            missingQuantity -= Level.getQuantity(getLevel(side, key));
+            if (missingQuantity <= 0) {
+                return key;
+            }
+        }
+        return NO_KEY;
     }
 
     /** Queues an order behind the others at {@code price}. */

@@ -101,6 +101,16 @@ final class ReportWriter {
         long block = startReport(ReportType.MASS_CANCELED, session);
         encodeOrder(block, massCancel.symbol, massCancel.orderId, 0, Side.NONE.value(), massCancel.canceledCount, 0);
         encodeOutcome(block, 0, 0, 0);
+        if (massCancel.reason != Reason.MASS_CANCEL) {
+            putByte(block + ReportEncoder.reasonEncodingOffset(), massCancel.reason.value());
+        }
+    }
+
+    void reportNotice(Session session, Reason reason) {
+        long block = startReport(ReportType.NOTICE, session);
+        encodeOrder(block, 0, 0, 0, Side.NONE.value(), 0, 0);
+        encodeOutcome(block, 0, 0, 0);
+        putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
     }
 
     /** Reports a request that had no effect on any book. */

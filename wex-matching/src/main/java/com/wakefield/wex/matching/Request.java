@@ -44,12 +44,17 @@ final class Request {
     short side;
     short orderType;
     short timeInForce;
+    short flags;
 
     /** The listing index of {@link #symbol}, which the queue looks up. */
     int listingIndex;
 
     boolean isListed() {
         return listingIndex != BookTable.NOT_LISTED;
+    }
+
+    boolean mayRest() {
+        return orderType == LIMIT && timeInForce == DAY;
     }
 
     /** Returns the highest key of {@code oppositeSide} at which this enter may trade. */
@@ -84,6 +89,7 @@ final class Request {
         side = getUnsignedByte(array, request + RequestDecoder.sideEncodingOffset());
         orderType = getUnsignedByte(array, request + RequestDecoder.orderTypeEncodingOffset());
         timeInForce = getUnsignedByte(array, request + RequestDecoder.timeInForceEncodingOffset());
+        flags = getUnsignedByte(array, request + RequestDecoder.flagsEncodingOffset());
     }
 
     private static short getUnsignedByte(byte[] array, long offset) {

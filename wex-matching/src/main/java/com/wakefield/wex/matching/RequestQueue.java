@@ -51,7 +51,7 @@ final class RequestQueue {
 
     private void applyRequest(Request request) {
         Session session = state.findSession(request.session);
-        if (session == null || session.loginNumber != request.loginNumber) {
+        if (session == null || !session.isCurrentLogin(request.loginNumber)) {
             return;
         }
         reports.beginAnswer(request.requestId, request.queuedUs);

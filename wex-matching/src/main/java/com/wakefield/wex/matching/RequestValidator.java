@@ -1,6 +1,7 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Reason;
 
@@ -12,10 +13,11 @@ final class RequestValidator {
         if (!isValidSide(request.side)) {
             return Reason.INVALID_SIDE;
         }
-        if (request.orderType > Request.MARKET) {
+        boolean isPostOnly = OrderFlags.isPostOnly(request.flags);
+        if (request.orderType > (isPostOnly ? Request.LIMIT : Request.MARKET)) {
             return Reason.INVALID_ORDER_TYPE;
         }
-        if (request.timeInForce > Request.FOK) {
+        if (request.timeInForce > (isPostOnly ? Request.DAY : Request.FOK)) {
             return Reason.INVALID_TIME_IN_FORCE;
         }
         boolean isMarket = request.orderType == Request.MARKET;

@@ -1,15 +1,31 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.SessionRules;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one session in this partition. */
 final class Session {
     final int id;
     int loginNumber;
     long loginToken;
+    int gracePeriodMs;
     long highestOrderId;
     long lastReportSequence;
     int openOrderCount;
+
+    /** Whether a limit or the kill switch applies, so that the orders of other sessions skip those checks. */
+    boolean isRestricted;
+
+    /** Until the journal names the member, the session is a member of its own, with a negative ID. */
+    long memberId;
+
+    /** The {@link OrderFlags} of self-trade prevention for the orders that choose none. */
+    int selfTradeFlags;
+
+    @Nullable
+    SessionRules rules;
 
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;
@@ -18,6 +34,17 @@ final class Session {
 
     Session(int id) {
         this.id = id;
+        this.memberId = -id;
+    }
+
+    boolean isCurrentLogin(int number) {
+        return number == loginNumber && number != 0;
+    }
+
+    /** Returns the self-trade prevention of an incoming order of this session, as {@link OrderFlags}. */
+    int resolveSelfTradeFlags(int orderFlags) {
+        int chosenFlags = orderFlags & OrderFlags.CANCEL_BOTH;
+        return chosenFlags == OrderFlags.NONE ? selfTradeFlags : chosenFlags;
     }
 
     /** Returns the handle of the session's oldest order in a symbol, or {@code NULL}. */

@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import static com.wakefield.wex.matching.RecordPool.NULL;
 
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
@@ -17,7 +18,11 @@ import java.util.List;
  * reference in its book's queue. Both lists are then restored by appending. The caller checksums the bytes.
  */
 final class SnapshotCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** This format lacks the order flags, the sessions' and symbols' rules, and the trading status. */
+    private static final int FORMAT_VERSION_WITHOUT_PROTECTIONS = 1;
+
     private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
 
     /** Written instead of a session after the last order reference. */
@@ -27,6 +32,7 @@ final class SnapshotCodec {
     private static final int UNQUEUED_PRICE = 0;
 
     private final MarketState state;
+    private boolean hasProtections;
 
     SnapshotCodec(MarketState state) {
         this.state = state;
@@ -56,10 +62,15 @@ final class SnapshotCodec {
         for (MassCancel massCancel : state.unfinishedMassCancels) {
             massCancel.write(output);
         }
+        ProtectionsCodec.write(state, output);
     }
 
     void read(DataInput input) throws IOException {
-        checkVersion("format", input.readInt(), FORMAT_VERSION);
+        int formatVersion = input.readInt();
+        hasProtections = formatVersion != FORMAT_VERSION_WITHOUT_PROTECTIONS;
+        if (hasProtections) {
+            checkVersion("format", formatVersion, FORMAT_VERSION);
+        }
         checkVersion("rules", input.readInt(), MarketRules.VERSION);
         state.tradingDay = input.readInt();
         state.partition = input.readInt();
@@ -74,7 +85,10 @@ final class SnapshotCodec {
         }
         readQueues(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            state.unfinishedMassCancels.add(MassCancel.read(input));
+            state.unfinishedMassCancels.add(MassCancel.read(input, hasProtections));
+        }
+        if (hasProtections) {
+            ProtectionsCodec.read(state, input);
         }
     }
 
@@ -110,6 +124,7 @@ final class SnapshotCodec {
         output.writeInt(Order.getListingIndex(order));
         output.writeLong(Order.getFirstOrderId(order));
         output.writeByte(Order.getSide(order));
+        output.writeByte(Order.getFlags(order));
         output.writeLong(Order.getOrderId(order));
         output.writeLong(Order.getExchangeOrderId(order));
         output.writeInt(Order.getOpenQuantity(order));
@@ -123,7 +138,10 @@ final class SnapshotCodec {
         }
         int handle = state.orders.allocate();
         long order = state.orders.getAddress(handle);
-        Order.initialize(order, session.id, input.readLong(), listingIndex, input.readByte());
+        long firstOrderId = input.readLong();
+        short side = input.readByte();
+        int flags = hasProtections ? input.readByte() : OrderFlags.NONE;
+        Order.initialize(order, session.id, firstOrderId, listingIndex, side, flags);
         Order.setOrderId(order, input.readLong());
         Order.setExchangeOrderId(order, input.readLong());
         Order.setOpenQuantity(order, input.readInt());

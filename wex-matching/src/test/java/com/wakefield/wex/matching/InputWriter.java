@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -64,6 +65,10 @@ final class InputWriter {
     <T extends MessageEncoderFlyweight> void send(T encoder, Consumer<T> fields) {
         UnsafeBuffer buffer = Frame.allocate(encoder);
         fields.accept(encoder);
-        handler.onInput(++inputCount, new Frame().wrap(buffer, 0));
+        send(buffer);
+    }
+
+    void send(DirectBuffer frame) {
+        handler.onInput(++inputCount, new Frame().wrap(frame, 0));
     }
 }

@@ -1,15 +1,19 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /** Writes a seeded journal. The seed also chooses the book's shape and how often a field is invalid. */
 final class RandomJournal {
@@ -48,11 +53,13 @@ final class RandomJournal {
     private final int massCancelInterval;
     private final int crossingInterval;
     private final long orderIdStride;
+    private final boolean hasProtections;
     private final Map<Integer, Integer> loginNumbers = new HashMap<>();
     private final List<Target> targets = new ArrayList<>();
     private long orderId;
 
-    RandomJournal(SplittableRandom random, InputHandler handler) {
+    RandomJournal(SplittableRandom random, InputHandler handler, boolean hasProtections) {
+        this.hasProtections = hasProtections;
         this.random = random;
         inputs = new InputWriter(handler);
         sessionCount = chooseValue(1, 2, SESSIONS.length);
@@ -84,7 +91,9 @@ final class RandomJournal {
     }
 
     void writeInput() {
-        if (occursOnceIn(100)) {
+        if (hasProtections && occursOnceIn(40)) {
+            inputs.send(drawControlInput());
+        } else if (occursOnceIn(100)) {
             logIn();
         } else if (occursOnceIn(50)) {
             inputs.listSymbol(chooseSymbol());
@@ -95,6 +104,32 @@ final class RandomJournal {
         } else {
             inputs.send(new OrderInputEncoder(), this::encodeOrderInput);
         }
+    }
+
+    /** Restrictions are lifted more often than they are imposed, so that books still grow. */
+    private DirectBuffer drawControlInput() {
+        int session = chooseSession();
+        boolean cancelsOrders = occursOnceIn(massCancelInterval / 25);
+        return switch (random.nextInt(8)) {
+            case 0 -> ControlInputs.encodeSymbolRules(chooseSymbol(), middlePrice, chooseValue(0, 0, 3, 333, 10_000));
+            case 1 -> ControlInputs.encodeSessionRules(session, drawSessionRules());
+            case 2 -> ControlInputs.encodeMarketHours(!cancelsOrders);
+            case 3 -> ControlInputs.encodeHalt(random.nextInt(symbolCount + 2), occursOnceIn(6));
+            case 4 -> ControlInputs.encodeKillSwitch(chooseValue(1, 2), cancelsOrders);
+            case 5 ->
+                ControlInputs.encodeDisconnect(
+                        session, loginNumbers.getOrDefault(session, 0) - (cancelsOrders ? 0 : 1));
+            case 6 -> ControlInputs.encodeAudit(random.nextLong(), "operator", "halt");
+            default -> ControlInputs.encodeRecoveryNotice();
+        };
+    }
+
+    private SessionRules drawSessionRules() {
+        return new SessionRules(
+                chooseValue(1, 2),
+                chooseValue(0, 0, 250),
+                (long) middlePrice * chooseValue(0, 0, 100),
+                SelfTradePrevention.get((short) chooseValue(0, 0, 1, 2, 3)));
     }
 
     private void logIn() {
@@ -135,6 +170,9 @@ final class RandomJournal {
                 .timeInForce(occursOnceIn(6) ? TimeInForce.get((short) chooseValue(1, 2)) : TimeInForce.DAY)
                 .price(corruptValue(isMarket ? 0 : choosePrice(target.side())))
                 .quantity(corruptValue(isCancel && occursOnceIn(2) ? 0 : chooseValue(1, 50, 100, 100, 250, 1_000)));
+        if (hasProtections && occursOnceIn(3)) {
+            request.flags((short) random.nextInt(OrderFlags.ALL + 1));
+        }
         if (isFieldInvalid()) {
             int fieldOffset = random.nextInt(RequestEncoder.sideEncodingOffset(), RequestEncoder.ENCODED_LENGTH);
             request.buffer().putByte(request.offset() + fieldOffset, (byte) chooseValue(0, 2, 3, 128, 254, 255));

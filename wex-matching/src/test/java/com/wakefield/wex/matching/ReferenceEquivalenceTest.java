@@ -25,9 +25,18 @@ class ReferenceEquivalenceTest {
 
     @Property(tries = 150, seed = "20270108", shrinking = ShrinkingMode.OFF)
     void shouldReportTheSameBytesAsTheReferenceAcrossSnapshots(@ForAll long seed) throws IOException {
+        compareAcrossSnapshots(seed, false);
+    }
+
+    @Property(tries = 150, seed = "20270110", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceUnderProtectionsAndHalts(@ForAll long seed) throws IOException {
+        compareAcrossSnapshots(seed, true);
+    }
+
+    private static void compareAcrossSnapshots(long seed, boolean hasProtections) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         try (Comparison comparison = new Comparison()) {
-            RandomJournal journal = new RandomJournal(random, comparison);
+            RandomJournal journal = new RandomJournal(random, comparison, hasProtections);
             for (int index = 0; index < INPUT_COUNT; index++) {
                 journal.writeInput();
                 if (random.nextInt(comparison.engine.hasUnfinishedMassCancel() ? 50 : 2_000) == 0) {
@@ -46,7 +55,7 @@ class ReferenceEquivalenceTest {
         List<ReportCopy> actualReports = new ArrayList<>();
         ReferenceExchange reference = new ReferenceExchange(ReportCopy.createRecorder(expectedReports));
         EntryBuilder builder = new EntryBuilder();
-        RandomJournal journal = new RandomJournal(random, builder);
+        RandomJournal journal = new RandomJournal(random, builder, false);
         journal.writeBackgroundOrders(RequestPrefetcher.MIN_RESTING_ORDER_COUNT);
         try (MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(actualReports))) {
             for (int index = 0; index < INPUT_COUNT; index++) {
@@ -131,6 +140,8 @@ class ReferenceEquivalenceTest {
         void compareBooks() {
             for (OrderBook book : restored.getBooks()) {
                 ReferenceBook expected = reference.findBook(book.getSymbol());
+                assertThat(book.getStatus()).isEqualTo(expected.getStatus());
+                assertThat(book.getSymbolSequence()).isEqualTo(expected.getSymbolSequence());
                 assertThat(book.getVolume()).isEqualTo(expected.getVolume());
                 assertThat(book.getTradeCount()).isEqualTo(expected.getTradeCount());
                 assertThat(book.getLastTradePrice()).isEqualTo(expected.getLastTradePrice());

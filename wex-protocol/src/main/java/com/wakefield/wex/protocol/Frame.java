@@ -41,8 +41,15 @@ public final class Frame {
 
     /** Returns a buffer that holds exactly one frame, with {@code encoder} wrapped around its zeroed block. */
     public static UnsafeBuffer allocate(MessageEncoderFlyweight encoder) {
-        UnsafeBuffer buffer = new UnsafeBuffer(new byte[HEADER_LENGTH + encoder.sbeBlockLength()]);
-        encode(encoder, buffer, 0, 0);
+        return allocate(encoder, new byte[0]);
+    }
+
+    /** Like {@link #allocate(MessageEncoderFlyweight)}, with a copy of {@code payload} after the block. */
+    public static UnsafeBuffer allocate(MessageEncoderFlyweight encoder, byte[] payload) {
+        int payloadOffset = HEADER_LENGTH + encoder.sbeBlockLength();
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[payloadOffset + payload.length]);
+        encode(encoder, buffer, 0, payload.length);
+        buffer.putBytes(payloadOffset, payload);
         return buffer;
     }
 

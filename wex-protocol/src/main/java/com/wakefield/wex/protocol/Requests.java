@@ -11,15 +11,15 @@ public final class Requests {
     /**
      * Checks the fields without which {@code request} has no meaning. The matcher validates all others.
      *
-     * @throws ProtocolException if the action is undefined or the reserved byte is set
+     * @throws ProtocolException if the action or a flag is undefined
      */
     public static RequestDecoder checkFormat(RequestDecoder request) {
         Action action = request.action();
         if (action == Action.SBE_UNKNOWN || action == Action.NULL_VAL) {
             throw new ProtocolException("request has undefined action " + request.actionRaw());
         }
-        if (request.reserved() != 0) {
-            throw new ProtocolException("request has reserved byte " + request.reserved() + ", expected 0");
+        if ((request.flags() & ~OrderFlags.ALL) != 0) {
+            throw new ProtocolException("request has flags " + request.flags() + ", expected 0 to " + OrderFlags.ALL);
         }
         return request;
     }

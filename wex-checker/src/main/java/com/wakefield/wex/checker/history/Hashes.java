@@ -24,7 +24,9 @@ public final class Hashes {
         hash = combine(combine(hash, request.firstOrderId()), request.symbol());
         hash = combine(combine(hash, request.price()), request.quantity());
         hash = combine(combine(hash, request.actionRaw()), request.sideRaw());
-        return combine(combine(hash, request.orderTypeRaw()), request.timeInForceRaw());
+        // The flags share a value with timeInForce, so that the stored digests of requests without flags stay valid.
+        int options = request.timeInForceRaw() | (request.flags() << Byte.SIZE);
+        return combine(combine(hash, request.orderTypeRaw()), options);
     }
 
     public static long hashReport(ReportDecoder report) {

@@ -6,24 +6,34 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.List;
 
-/** A mass cancel of the reference book, from its request to its answer. */
+/** A mass cancel of the reference book, from its first step to its last report. */
 final class MassCancel {
     private final int session;
-    private final long requestId;
-    private final int queuedUs;
-    private final long orderId;
-    private final long symbol;
+    private final long maxFirstOrderId;
+    private final Reason reason;
     private final List<ReferenceBook> books;
     private final Reporter reporter;
+    private long requestId;
+    private int queuedUs;
+    private long orderId;
+    private long symbol;
     private int bookIndex;
     private int canceledCount;
 
+    /** Creates a member's mass cancel. */
     MassCancel(OrderInputDecoder input, List<ReferenceBook> books, Reporter reporter) {
-        this.session = input.session();
+        this(input.session(), Reason.MASS_CANCEL, books, reporter);
         this.requestId = input.request().requestId();
         this.queuedUs = input.queuedUs();
         this.orderId = input.request().orderId();
         this.symbol = input.request().symbol();
+    }
+
+    /** Creates a mass cancel that answers no request. */
+    MassCancel(int session, Reason reason, List<ReferenceBook> books, Reporter reporter) {
+        this.session = session;
+        this.maxFirstOrderId = reporter.getSession(session).highestOrderId;
+        this.reason = reason;
         this.books = books;
         this.reporter = reporter;
     }
@@ -35,18 +45,19 @@ final class MassCancel {
         while (bookIndex < books.size()) {
             ReferenceBook book = books.get(bookIndex);
             long firstOrderId = book.getLowestFirstOrderId(session);
-            if (firstOrderId >= orderId) {
+            if (firstOrderId == 0 || firstOrderId > maxFirstOrderId) {
                 // Later orders have higher IDs, so this book never needs another visit.
                 bookIndex++;
             } else if (canceledCount == countLimit) {
                 return false;
             } else {
-                book.cancelOrder(session, firstOrderId, 0, Reason.MASS_CANCEL);
+                book.cancelOrder(session, firstOrderId, 0, reason);
                 canceledCount++;
             }
         }
         reporter.setAnswer(requestId, queuedUs);
         reporter.beginReport(ReportType.MASS_CANCELED, session, symbol)
+                .reason(reason == Reason.MASS_CANCEL ? Reason.NONE : reason)
                 .orderId(orderId)
                 .quantity(canceledCount);
         reporter.sendReport();

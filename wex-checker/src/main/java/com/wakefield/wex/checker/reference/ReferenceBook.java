@@ -1,11 +1,15 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.checker.history.BookDigest;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Collection;
@@ -15,15 +19,23 @@ import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** One symbol's book, written for clarity. Its actions take requests that have passed validation. */
 public final class ReferenceBook {
+    // The symbol's rules, which the partition sets.
+    int collarBasisPoints;
+    boolean halted;
+
     private final long symbol;
+    private final int referencePrice;
     private final Reporter reporter;
     private final NavigableMap<Integer, ReferenceLevel> bids = new TreeMap<>(Comparator.reverseOrder());
     private final NavigableMap<Integer, ReferenceLevel> offers = new TreeMap<>();
     private final Int2ObjectHashMap<NavigableMap<Long, ReferenceOrder>> ordersBySession = new Int2ObjectHashMap<>();
+    private MarketStatus status;
     private long symbolSequence;
     private int lastTradePrice;
     private int lastTradeQuantity;
@@ -32,11 +44,13 @@ public final class ReferenceBook {
 
     /** Creates a book outside any partition. The report fields that a partition assigns are then meaningless. */
     public ReferenceBook(long symbol, ReportListener listener) {
-        this(symbol, new Reporter(listener));
+        this(symbol, 0, MarketStatus.OPEN, new Reporter(listener));
     }
 
-    ReferenceBook(long symbol, Reporter reporter) {
+    ReferenceBook(long symbol, int referencePrice, MarketStatus status, Reporter reporter) {
         this.symbol = symbol;
+        this.referencePrice = referencePrice;
+        this.status = status;
         this.reporter = reporter;
     }
 
@@ -46,6 +60,10 @@ public final class ReferenceBook {
 
     public long getSymbolSequence() {
         return symbolSequence;
+    }
+
+    public MarketStatus getStatus() {
+        return status;
     }
 
     public int getLastTradePrice() {
@@ -81,15 +99,20 @@ public final class ReferenceBook {
     }
 
     /** Enters an order. {@code price} is 0 for a market order. */
-    public void enterOrder(int session, long orderId, Side side, int quantity, int price, TimeInForce timeInForce) {
-        ReferenceOrder order = new ReferenceOrder(session, orderId, side, price, quantity);
+    public void enterOrder(
+            int session, long orderId, Side side, int quantity, int price, TimeInForce timeInForce, int flags) {
+        ReferenceOrder order = new ReferenceOrder(session, orderId, side, price, quantity, flags);
         order.exchangeOrderId = reporter.assignExchangeOrderId();
         symbolSequence++;
         beginEvent(ReportType.ACCEPTED, order, quantity);
         reporter.sendReport();
 
-        if (timeInForce != TimeInForce.FOK || canFillCompletely(order)) {
-            matchOrder(order);
+        IntPredicate acceptsPrice = price == 0 ? getCollar(side) : order::acceptsPrice;
+        Reason cancelReason = timeInForce == TimeInForce.FOK ? findKillReason(order, acceptsPrice) : Reason.NONE;
+        if (cancelReason == Reason.NONE) {
+            matchOrder(order, acceptsPrice);
+            boolean reachedCollar = price == 0 && !getOppositeLevels(order).isEmpty();
+            cancelReason = reachedCollar ? Reason.PRICE_COLLAR : Reason.UNFILLED_REMAINDER;
         }
         if (order.openQuantity == 0) {
             return;
@@ -97,15 +120,13 @@ public final class ReferenceBook {
         if (timeInForce == TimeInForce.DAY && price != 0) {
             addRestingOrder(order);
         } else {
-            int remainder = order.openQuantity;
-            order.openQuantity = 0;
-            reportCanceled(order, remainder, Reason.UNFILLED_REMAINDER);
+            cancelIncomingOrder(order, cancelReason);
         }
     }
 
     /** Reduces an open order to {@code totalQuantity}, earlier fills included. */
     public void cancelOrder(int session, long firstOrderId, int totalQuantity, Reason reason) {
-        ReferenceOrder order = Objects.requireNonNull(getOrders(session).get(firstOrderId));
+        ReferenceOrder order = getOrder(session, firstOrderId);
         int openQuantity = Math.min(order.openQuantity, Math.max(0, totalQuantity - order.filledQuantity));
         int removedQuantity = order.openQuantity - openQuantity;
         reduceRestingOrder(order, removedQuantity);
@@ -114,7 +135,7 @@ public final class ReferenceBook {
 
     /** Gives an open order a new ID, price and total quantity. */
     public void replaceOrder(int session, long firstOrderId, long orderId, int totalQuantity, int price) {
-        ReferenceOrder order = Objects.requireNonNull(getOrders(session).get(firstOrderId));
+        ReferenceOrder order = getOrder(session, firstOrderId);
         int openQuantity = Math.max(0, totalQuantity - order.filledQuantity);
         boolean losesPriority = openQuantity > 0 && (price != order.price || openQuantity > order.openQuantity);
         reduceRestingOrder(order, losesPriority ? order.openQuantity : order.openQuantity - openQuantity);
@@ -131,35 +152,115 @@ public final class ReferenceBook {
         reporter.sendReport();
 
         if (losesPriority) {
-            matchOrder(order);
+            matchOrder(order, order::acceptsPrice);
             if (order.openQuantity > 0) {
                 addRestingOrder(order);
             }
         }
     }
 
-    /** Returns the lowest first ID among the open orders of {@code session}, or {@link Long#MAX_VALUE}. */
+    ReferenceOrder getOrder(int session, long firstOrderId) {
+        return Objects.requireNonNull(getOrders(session).get(firstOrderId));
+    }
+
+    /** Returns the lowest first ID among the open orders of {@code session}, or 0. */
     long getLowestFirstOrderId(int session) {
         NavigableMap<Long, ReferenceOrder> orders = ordersBySession.get(session);
-        return orders == null || orders.isEmpty() ? Long.MAX_VALUE : orders.firstKey();
+        return orders == null || orders.isEmpty() ? 0 : orders.firstKey();
     }
 
-    private boolean canFillCompletely(ReferenceOrder incoming) {
+    void setStatus(MarketStatus newStatus) {
+        if (newStatus != status) {
+            status = newStatus;
+            symbolSequence++;
+        }
+    }
+
+    int getLastOrReferencePrice() {
+        return lastTradePrice == 0 ? referencePrice : lastTradePrice;
+    }
+
+    /** Returns the prices that the collar now allows an order of {@code side}. */
+    IntPredicate getCollar(Side side) {
+        long center = getLastOrReferencePrice();
+        long direction = side == Side.BUY ? 1 : -1;
+        return price -> collarBasisPoints == 0 || direction * (price - center) * 10_000 <= center * collarBasisPoints;
+    }
+
+    boolean wouldTrade(Side side, int price) {
+        return !(side == Side.BUY ? offers : bids).headMap(price, true).isEmpty();
+    }
+
+    /** Returns why a fill-or-kill order cannot fill completely, or {@link Reason#NONE}. */
+    private Reason findKillReason(ReferenceOrder incoming, IntPredicate acceptsPrice) {
+        if (!canFillCompletely(incoming, incoming::acceptsPrice, resting -> SelfTradePrevention.NONE)) {
+            return Reason.UNFILLED_REMAINDER;
+        }
+        if (!canFillCompletely(incoming, acceptsPrice, resting -> SelfTradePrevention.NONE)) {
+            return Reason.PRICE_COLLAR;
+        }
+        return canFillCompletely(incoming, acceptsPrice, resting -> findPrevention(resting, incoming))
+                ? Reason.NONE
+                : Reason.SELF_TRADE;
+    }
+
+    private boolean canFillCompletely(
+            ReferenceOrder incoming,
+            IntPredicate acceptsPrice,
+            Function<ReferenceOrder, SelfTradePrevention> preventionFinder) {
         long availableQuantity = 0;
         for (ReferenceLevel level : getOppositeLevels(incoming).values()) {
-            if (availableQuantity >= incoming.openQuantity || !incoming.acceptsPrice(level.getPrice())) {
+            if (!acceptsPrice.test(level.getPrice())) {
                 break;
             }
-            availableQuantity += level.quantity;
+            for (ReferenceOrder resting = level.getFirstOrder(); resting != null; resting = resting.next) {
+                SelfTradePrevention prevention = preventionFinder.apply(resting);
+                if (prevention == SelfTradePrevention.NONE) {
+                    availableQuantity += resting.openQuantity;
+                } else if (prevention != SelfTradePrevention.CANCEL_OLDEST) {
+                    return false;
+                }
+                if (availableQuantity >= incoming.openQuantity) {
+                    return true;
+                }
+            }
         }
-        return availableQuantity >= incoming.openQuantity;
+        return false;
     }
 
-    private void matchOrder(ReferenceOrder incoming) {
+    private void matchOrder(ReferenceOrder incoming, IntPredicate acceptsPrice) {
         NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
-        while (incoming.openQuantity > 0 && !levels.isEmpty() && incoming.acceptsPrice(levels.firstKey())) {
-            executeTrade(levels.firstEntry().getValue().getFirstOrder(), incoming);
+        while (incoming.openQuantity > 0 && !levels.isEmpty() && acceptsPrice.test(levels.firstKey())) {
+            ReferenceOrder resting = levels.firstEntry().getValue().getFirstOrder();
+            switch (findPrevention(resting, incoming)) {
+                case CANCEL_NEWEST -> cancelIncomingOrder(incoming, Reason.SELF_TRADE);
+                case CANCEL_OLDEST -> cancelOrder(resting.session, resting.firstOrderId, 0, Reason.SELF_TRADE);
+                case CANCEL_BOTH -> {
+                    cancelOrder(resting.session, resting.firstOrderId, 0, Reason.SELF_TRADE);
+                    cancelIncomingOrder(incoming, Reason.SELF_TRADE);
+                }
+                default -> executeTrade(resting, incoming);
+            }
         }
+    }
+
+    /** Returns what happens instead of a trade between the two orders, if anything. */
+    private SelfTradePrevention findPrevention(ReferenceOrder resting, ReferenceOrder incoming) {
+        SessionRules rules = reporter.getSession(incoming.session).rules;
+        SelfTradePrevention chosen = OrderFlags.getSelfTradePrevention(incoming.flags);
+        if (rules == null) {
+            return resting.session == incoming.session ? chosen : SelfTradePrevention.NONE;
+        }
+        if (!reporter.getSession(resting.session).belongsTo(rules.memberId())) {
+            return SelfTradePrevention.NONE;
+        }
+        return chosen == SelfTradePrevention.NONE ? rules.selfTradePrevention() : chosen;
+    }
+
+    private void cancelIncomingOrder(ReferenceOrder order, Reason reason) {
+        int remainder = order.openQuantity;
+        order.openQuantity = 0;
+        reportCanceled(order, remainder, reason);
     }
 
     private void executeTrade(ReferenceOrder resting, ReferenceOrder incoming) {

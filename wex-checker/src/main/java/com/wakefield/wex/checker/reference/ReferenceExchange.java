@@ -4,29 +4,22 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
-import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
-import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
-import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,75 +28,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReferenceExchange implements InputHandler {
     private final Reporter reporter;
-    private final Long2ObjectHashMap<ReferenceBook> booksBySymbol = new Long2ObjectHashMap<>();
-    private final List<ReferenceBook> books = new ArrayList<>();
-    private final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
+    private final ReferenceMarket market;
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
-    private boolean dayStarted;
-    private int maxOpenOrdersPerSession;
 
     public ReferenceExchange(ReportListener listener) {
         this.reporter = new Reporter(listener);
+        this.market = new ReferenceMarket(reporter);
     }
 
     public @Nullable ReferenceBook findBook(long symbol) {
-        return booksBySymbol.get(symbol);
+        return market.booksBySymbol.get(symbol);
     }
 
     /** Returns the books in listing order. */
     public List<ReferenceBook> getBooks() {
-        return Collections.unmodifiableList(books);
+        return Collections.unmodifiableList(market.books);
     }
 
     public boolean hasUnfinishedMassCancel() {
-        return !unfinishedMassCancels.isEmpty();
+        return !market.unfinishedMassCancels.isEmpty();
     }
 
     @Override
     public void onInput(long timestampNs, Frame input) {
         reporter.setTimestampNs(timestampNs);
-        switch (input.getType()) {
-            case OrderInputDecoder.TEMPLATE_ID -> onOrder(input.decode(orderInput));
-            case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new StartDayInputDecoder()));
-            case ListSymbolInputDecoder.TEMPLATE_ID ->
-                onListSymbol(input.decode(new ListSymbolInputDecoder()).symbol());
-            case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(new LoginInputDecoder()));
-            case ContinueInputDecoder.TEMPLATE_ID -> onContinue();
-            case LinkProgressInputDecoder.TEMPLATE_ID -> {}
-            default -> throw input.createUnexpectedTypeException();
-        }
-    }
-
-    private void onStartDay(StartDayInputDecoder input) {
-        if (dayStarted) {
-            return;
-        }
-        if (input.rulesVersion() != MarketRules.VERSION) {
-            throw new ProtocolException(
-                    "the journal has rulesVersion " + input.rulesVersion() + ", expected " + MarketRules.VERSION);
-        }
-        dayStarted = true;
-        reporter.setPartition(input.partition());
-        maxOpenOrdersPerSession = input.maxOpenOrdersPerSession();
-    }
-
-    private void onListSymbol(long symbol) {
-        if (!booksBySymbol.containsKey(symbol)) {
-            ReferenceBook book = new ReferenceBook(symbol, reporter);
-            booksBySymbol.put(symbol, book);
-            books.add(book);
-        }
-    }
-
-    private void onLogin(LoginInputDecoder input) {
-        ReferenceSession session = reporter.getSession(input.session());
-        session.loginNumber = Math.max(session.loginNumber, input.loginNumber());
-    }
-
-    private void onContinue() {
-        MassCancel oldest = unfinishedMassCancels.peek();
-        if (oldest != null && oldest.runStep()) {
-            unfinishedMassCancels.remove();
+        if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
+            onOrder(input.decode(orderInput));
+        } else {
+            market.onControlInput(input);
         }
     }
 
@@ -125,7 +77,7 @@ public final class ReferenceExchange implements InputHandler {
         ReferenceBook book = findBook(request.symbol());
         Reason reason = validateRequest(request, session);
         if (request.action() == Action.MASS_CANCEL && request.symbol() == Symbols.ALL) {
-            startMassCancel(input, books);
+            market.startMassCancel(new MassCancel(input, market.books, reporter));
         } else if (book == null) {
             refuseRequest(input, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         } else if (reason != Reason.NONE) {
@@ -139,29 +91,68 @@ public final class ReferenceExchange implements InputHandler {
         RequestDecoder request = input.request();
         int session = input.session();
         if (request.action() == Action.ENTER) {
-            book.enterOrder(
-                    session,
-                    request.orderId(),
-                    request.side(),
-                    request.quantity(),
-                    request.price(),
-                    request.timeInForce());
+            if (admitOrder(input, book, request.side(), request.flags())) {
+                book.enterOrder(
+                        session,
+                        request.orderId(),
+                        request.side(),
+                        request.quantity(),
+                        request.price(),
+                        request.timeInForce(),
+                        request.flags());
+            }
         } else if (request.action() == Action.MASS_CANCEL) {
-            startMassCancel(input, List.of(book));
+            market.startMassCancel(new MassCancel(input, List.of(book), reporter));
         } else if (!book.isOpen(session, request.firstOrderId())) {
             refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
         } else if (request.action() == Action.CANCEL) {
             book.cancelOrder(session, request.firstOrderId(), request.quantity(), Reason.NONE);
         } else {
-            book.replaceOrder(session, request.firstOrderId(), request.orderId(), request.quantity(), request.price());
+            ReferenceOrder order = book.getOrder(session, request.firstOrderId());
+            if (admitOrder(input, book, order.side, order.flags)) {
+                book.replaceOrder(session, order.firstOrderId, request.orderId(), request.quantity(), request.price());
+            }
         }
     }
 
-    private void startMassCancel(OrderInputDecoder input, List<ReferenceBook> coveredBooks) {
-        MassCancel massCancel = new MassCancel(input, coveredBooks, reporter);
-        if (!massCancel.runStep()) {
-            unfinishedMassCancels.add(massCancel);
+    /** Returns whether the trading status and the protections allow a valid enter or replace. Rejects it if not. */
+    private boolean admitOrder(OrderInputDecoder input, ReferenceBook book, Side side, int flags) {
+        SessionRules rules = reporter.getSession(input.session()).rules;
+        Reason reason = rules == null ? Reason.NONE : checkMemberRules(rules, input.request(), book);
+        if (reason == Reason.NONE) {
+            reason = checkSymbolRules(book, side, input.request().price(), flags);
         }
+        if (reason != Reason.NONE) {
+            refuseRequest(input, ReportType.REJECTED, reason);
+        }
+        return reason == Reason.NONE;
+    }
+
+    private Reason checkMemberRules(SessionRules rules, RequestDecoder request, ReferenceBook book) {
+        if (market.blockedMemberIds.contains(rules.memberId())) {
+            return Reason.KILL_SWITCH;
+        }
+        if (rules.maxOrderQuantity() != 0 && request.quantity() > rules.maxOrderQuantity()) {
+            return Reason.QUANTITY_LIMIT;
+        }
+        long notional =
+                (long) request.quantity() * (request.price() == 0 ? book.getLastOrReferencePrice() : request.price());
+        return rules.maxOrderNotional() != 0 && notional > rules.maxOrderNotional()
+                ? Reason.NOTIONAL_LIMIT
+                : Reason.NONE;
+    }
+
+    private static Reason checkSymbolRules(ReferenceBook book, Side side, int price, int flags) {
+        if (book.getStatus() == MarketStatus.CLOSED) {
+            return Reason.MARKET_CLOSED;
+        }
+        if (book.getStatus() == MarketStatus.HALTED) {
+            return Reason.HALTED;
+        }
+        if (price != 0 && !book.getCollar(side).test(price)) {
+            return Reason.PRICE_COLLAR;
+        }
+        return OrderFlags.isPostOnly(flags) && book.wouldTrade(side, price) ? Reason.POST_ONLY : Reason.NONE;
     }
 
     private Reason validateRequest(RequestDecoder request, ReferenceSession session) {
@@ -177,15 +168,17 @@ public final class ReferenceExchange implements InputHandler {
         if (getSide(request) == Side.NONE) {
             return Reason.INVALID_SIDE;
         }
-        if (request.orderTypeRaw() > OrderType.MARKET.value()) {
+        boolean postOnly = OrderFlags.isPostOnly(request.flags());
+        if (request.orderTypeRaw() > OrderType.MARKET.value() || (postOnly && request.orderType() != OrderType.LIMIT)) {
             return Reason.INVALID_ORDER_TYPE;
         }
-        if (request.timeInForceRaw() > TimeInForce.FOK.value()) {
+        if (request.timeInForceRaw() > TimeInForce.FOK.value()
+                || (postOnly && request.timeInForce() != TimeInForce.DAY)) {
             return Reason.INVALID_TIME_IN_FORCE;
         }
         Reason reason = validateQuantityAndPrice(request, request.orderType());
         boolean mayRest = request.orderType() == OrderType.LIMIT && request.timeInForce() == TimeInForce.DAY;
-        if (reason == Reason.NONE && mayRest && session.openOrderCount >= maxOpenOrdersPerSession) {
+        if (reason == Reason.NONE && mayRest && session.openOrderCount >= market.maxOpenOrdersPerSession) {
             return Reason.OPEN_ORDER_LIMIT;
         }
         return reason;

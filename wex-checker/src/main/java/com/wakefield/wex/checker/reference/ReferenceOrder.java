@@ -8,6 +8,7 @@ final class ReferenceOrder {
     final int session;
     final long firstOrderId;
     final Side side;
+    final int flags;
     long orderId;
     long exchangeOrderId;
     int price;
@@ -24,10 +25,11 @@ final class ReferenceOrder {
     @Nullable
     ReferenceOrder next;
 
-    ReferenceOrder(int session, long firstOrderId, Side side, int price, int quantity) {
+    ReferenceOrder(int session, long firstOrderId, Side side, int price, int quantity, int flags) {
         this.session = session;
         this.firstOrderId = firstOrderId;
         this.side = side;
+        this.flags = flags;
         this.orderId = firstOrderId;
         this.price = price;
         this.openQuantity = quantity;

@@ -6,6 +6,9 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -43,6 +46,12 @@ final class Reporter {
 
     ReferenceSession getSession(int session) {
         return sessions.computeIfAbsent(session, unused -> new ReferenceSession());
+    }
+
+    /** Returns the sessions that match {@code filter}, in ascending order. */
+    List<Integer> findSessions(Predicate<ReferenceSession> filter) {
+        return new TreeSet<>(sessions.keySet())
+                .stream().filter(session -> filter.test(getSession(session))).toList();
     }
 
     long assignExchangeOrderId() {

@@ -1,0 +1,169 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.AuditInputDecoder;
+import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
+import com.wakefield.wex.protocol.codec.HaltInputDecoder;
+import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
+import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.RecoveryNoticeInputDecoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the inputs that are not order messages: logins, reference data and operators' commands. */
+final class MarketControl {
+    private final MarketState state;
+    private final MassCanceler massCanceler;
+    private final ReportWriter reports;
+    private @Nullable BookListener bookListener;
+
+    MarketControl(MarketState state, MassCanceler massCanceler, ReportWriter reports) {
+        this.state = state;
+        this.massCanceler = massCanceler;
+        this.reports = reports;
+    }
+
+    void setBookListener(@Nullable BookListener bookListener) {
+        this.bookListener = bookListener;
+    }
+
+    void applyInput(Frame input) {
+        switch (input.getType()) {
+            case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueOldestMassCancel();
+            case LoginInputDecoder.TEMPLATE_ID -> onLogin(input);
+            case ListSymbolInputDecoder.TEMPLATE_ID -> onListSymbol(input.decode(new ListSymbolInputDecoder()));
+            case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new StartDayInputDecoder()));
+            case SymbolRulesInputDecoder.TEMPLATE_ID -> onSymbolRules(input.decode(new SymbolRulesInputDecoder()));
+            case SessionRulesInputDecoder.TEMPLATE_ID -> onSessionRules(input.decode(new SessionRulesInputDecoder()));
+            case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
+            case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
+            case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
+            case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
+            case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
+            case RecoveryNoticeInputDecoder.TEMPLATE_ID -> onRecoveryNotice();
+            default -> throw input.createUnexpectedTypeException();
+        }
+    }
+
+    private void onLogin(Frame frame) {
+        LoginInputDecoder input = frame.decode(new LoginInputDecoder());
+        Session session = state.findOrAddSession(input.session());
+        if (input.loginNumber() > session.loginNumber) {
+            session.loginNumber = input.loginNumber();
+            session.loginToken = input.loginToken();
+            state.setGracePeriodMs(session, CancelOnDisconnect.decodeGracePeriodMs(frame, input));
+        }
+    }
+
+    private void onListSymbol(ListSymbolInputDecoder input) {
+        state.findOrAddBook(input.symbol(), input.referencePrice());
+    }
+
+    private void onStartDay(StartDayInputDecoder input) {
+        if (input.rulesVersion() != MarketRules.VERSION) {
+            throw new IllegalStateException(
+                    "journal has rulesVersion " + input.rulesVersion() + ", expected " + MarketRules.VERSION);
+        }
+        if (state.tradingDay == 0) {
+            state.tradingDay = input.tradingDay();
+            state.partition = input.partition();
+            state.maxOpenOrdersPerSession = input.maxOpenOrdersPerSession();
+            reports.setPartition(state.partition);
+        }
+    }
+
+    private void onSymbolRules(SymbolRulesInputDecoder input) {
+        OrderBook book = state.findOrAddBook(input.symbol(), input.referencePrice());
+        book.collarBasisPoints = input.collarBasisPoints();
+        state.updateRestrictions(book);
+    }
+
+    private void onSessionRules(SessionRulesInputDecoder input) {
+        Session session = state.findOrAddSession(input.session());
+        session.rules = SessionRules.decode(input);
+        state.updateRestrictions(session);
+    }
+
+    private void onMarketHours(MarketHoursInputDecoder input) {
+        boolean wasClosed = state.isMarketClosed;
+        setMarketStatus(!Booleans.decode(input.open()), state.isMarketHalted);
+        if (state.isMarketClosed && !wasClosed) {
+            massCanceler.cancelOpenOrders(state.getSessions(), Reason.MARKET_CLOSED);
+        }
+    }
+
+    private void onHalt(HaltInputDecoder input) {
+        OrderBook book = state.findBook(input.symbol());
+        if (input.symbol() == Symbols.ALL) {
+            setMarketStatus(state.isMarketClosed, Booleans.decode(input.halted()));
+        } else if (book != null) {
+            book.isHalted = Booleans.decode(input.halted());
+            updateStatus(book);
+        }
+    }
+
+    private void onKillSwitch(KillSwitchInputDecoder input) {
+        List<Session> sessions = state.getSessions().stream()
+                .filter(session -> session.memberId == input.memberId())
+                .toList();
+        if (!Booleans.decode(input.blocked())) {
+            state.blockedMemberIds.remove(input.memberId());
+        } else if (state.blockedMemberIds.add(input.memberId())) {
+            massCanceler.cancelOpenOrders(sessions, Reason.KILL_SWITCH);
+        }
+        sessions.forEach(state::updateRestrictions);
+    }
+
+    private void onDisconnect(DisconnectInputDecoder input) {
+        Session session = state.findSession(input.session());
+        if (session != null && session.isCurrentLogin(input.loginNumber())) {
+            massCanceler.cancelOpenOrders(List.of(session), Reason.DISCONNECTED);
+        }
+    }
+
+    private void onAudit(AuditInputDecoder input) {
+        state.commandIds.add(input.commandId());
+    }
+
+    private void onRecoveryNotice() {
+        for (Session session : state.getSessions()) {
+            if (session.rules != null) {
+                reports.reportNotice(session, Reason.PARTITION_RECOVERED);
+            }
+        }
+    }
+
+    private void setMarketStatus(boolean isClosed, boolean isHalted) {
+        MarketStatus previousStatus = state.getMarketStatus();
+        state.isMarketClosed = isClosed;
+        state.isMarketHalted = isHalted;
+        if (state.getMarketStatus() != previousStatus && bookListener != null) {
+            bookListener.onMarketStatusChanged(state.getMarketStatus());
+        }
+        state.books.forEach(this::updateStatus);
+    }
+
+    private void updateStatus(OrderBook book) {
+        MarketStatus previousStatus = book.status;
+        state.updateRestrictions(book);
+        if (book.status != previousStatus) {
+            Book.recordEvent(state.bookTable.getAddress(book.getListingIndex()), reports.getTimestampNs());
+            if (bookListener != null) {
+                bookListener.onStatusChanged(book);
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.TreeSet;
+import org.agrona.collections.LongHashSet;
+
+/** The last section of a snapshot: the trading status, and the rules of the books and sessions that precede it. */
+final class ProtectionsCodec {
+    private ProtectionsCodec() {}
+
+    static void write(MarketState state, DataOutput output) throws IOException {
+        output.writeBoolean(state.isMarketClosed);
+        output.writeBoolean(state.isMarketHalted);
+        writeIds(output, state.blockedMemberIds);
+        writeIds(output, state.commandIds);
+        for (OrderBook book : state.books) {
+            output.writeBoolean(book.isHalted);
+            output.writeShort(book.collarBasisPoints);
+        }
+        for (Session session : state.getSessions()) {
+            output.writeInt(session.gracePeriodMs);
+            SessionRules rules = session.rules;
+            output.writeBoolean(rules != null);
+            if (rules != null) {
+                output.writeLong(rules.memberId());
+                output.writeInt(rules.maxOrderQuantity());
+                output.writeLong(rules.maxOrderNotional());
+                output.writeByte(rules.selfTradePrevention().value());
+            }
+        }
+    }
+
+    static void read(MarketState state, DataInput input) throws IOException {
+        state.isMarketClosed = input.readBoolean();
+        state.isMarketHalted = input.readBoolean();
+        readIds(input, state.blockedMemberIds);
+        readIds(input, state.commandIds);
+        for (OrderBook book : state.books) {
+            book.isHalted = input.readBoolean();
+            book.collarBasisPoints = input.readUnsignedShort();
+            state.updateRestrictions(book);
+        }
+        for (Session session : state.getSessions()) {
+            state.setGracePeriodMs(session, input.readInt());
+            if (input.readBoolean()) {
+                session.rules = new SessionRules(
+                        input.readLong(), input.readInt(), input.readLong(), SelfTradePrevention.get(input.readByte()));
+            }
+            state.updateRestrictions(session);
+        }
+    }
+
+    private static void writeIds(DataOutput output, LongHashSet ids) throws IOException {
+        output.writeInt(ids.size());
+        for (long id : new TreeSet<>(ids)) {
+            output.writeLong(id);
+        }
+    }
+
+    private static void readIds(DataInput input, LongHashSet ids) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            ids.add(input.readLong());
+        }
+    }
+}

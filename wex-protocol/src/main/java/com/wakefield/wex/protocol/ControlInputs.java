@@ -1,0 +1,73 @@
+package com.wakefield.wex.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.protocol.codec.AuditInputEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
+import com.wakefield.wex.protocol.codec.HaltInputEncoder;
+import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
+import com.wakefield.wex.protocol.codec.MarketHoursInputEncoder;
+import com.wakefield.wex.protocol.codec.RecoveryNoticeInputEncoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Encodes the journal inputs that come from reference data, operators and timers. Each result is exactly one frame. */
+public final class ControlInputs {
+    private ControlInputs() {}
+
+    public static DirectBuffer encodeSymbolRules(long symbol, int referencePrice, int collarBasisPoints) {
+        return encodeInput(
+                new SymbolRulesInputEncoder(),
+                input -> input.symbol(symbol).referencePrice(referencePrice).collarBasisPoints(collarBasisPoints));
+    }
+
+    public static DirectBuffer encodeSessionRules(int session, SessionRules rules) {
+        return encodeInput(
+                new SessionRulesInputEncoder(),
+                input -> input.session(session)
+                        .memberId(rules.memberId())
+                        .maxOrderQuantity(rules.maxOrderQuantity())
+                        .maxOrderNotional(rules.maxOrderNotional())
+                        .selfTradePrevention(rules.selfTradePrevention()));
+    }
+
+    public static DirectBuffer encodeMarketHours(boolean open) {
+        return encodeInput(new MarketHoursInputEncoder(), input -> input.open(Booleans.encode(open)));
+    }
+
+    /** Encodes a halt or a resumption of {@code symbol}, or of the market for {@link Symbols#ALL}. */
+    public static DirectBuffer encodeHalt(long symbol, boolean halted) {
+        return encodeInput(new HaltInputEncoder(), input -> input.symbol(symbol).halted(Booleans.encode(halted)));
+    }
+
+    public static DirectBuffer encodeKillSwitch(long memberId, boolean blocked) {
+        return encodeInput(
+                new KillSwitchInputEncoder(), input -> input.memberId(memberId).blocked(Booleans.encode(blocked)));
+    }
+
+    public static DirectBuffer encodeDisconnect(int session, int loginNumber) {
+        return encodeInput(
+                new DisconnectInputEncoder(), input -> input.session(session).loginNumber(loginNumber));
+    }
+
+    /** Encodes the record that completes a command. {@code operatorName} has at most 32 bytes in UTF-8. */
+    public static DirectBuffer encodeAudit(long commandId, String operatorName, String commandText) {
+        AuditInputEncoder encoder = new AuditInputEncoder();
+        DirectBuffer frame = Frame.allocate(encoder, commandText.getBytes(UTF_8));
+        encoder.commandId(commandId).operatorName(operatorName);
+        return frame;
+    }
+
+    public static DirectBuffer encodeRecoveryNotice() {
+        return Frame.allocate(new RecoveryNoticeInputEncoder());
+    }
+
+    private static <T extends MessageEncoderFlyweight> DirectBuffer encodeInput(T encoder, Consumer<T> fieldWriter) {
+        DirectBuffer frame = Frame.allocate(encoder);
+        fieldWriter.accept(encoder);
+        return frame;
+    }
+}

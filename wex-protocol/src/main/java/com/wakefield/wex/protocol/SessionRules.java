@@ -1,0 +1,20 @@
+package com.wakefield.wex.protocol;
+
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
+
+/**
+ * What a matcher knows of a trading session's member.
+ *
+ * @param memberId positive, and the same for all sessions of the member
+ * @param maxOrderQuantity 0 for no limit
+ * @param maxOrderNotional in units of $0.0001; 0 for no limit
+ * @param selfTradePrevention applies to the orders whose flags choose none
+ */
+public record SessionRules(
+        long memberId, int maxOrderQuantity, long maxOrderNotional, SelfTradePrevention selfTradePrevention) {
+    public static SessionRules decode(SessionRulesInputDecoder input) {
+        return new SessionRules(
+                input.memberId(), input.maxOrderQuantity(), input.maxOrderNotional(), input.selfTradePrevention());
+    }
+}
