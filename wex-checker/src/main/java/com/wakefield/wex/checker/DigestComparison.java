@@ -84,12 +84,17 @@ final class DigestComparison {
         }
         findings.addOmission(
                 "feeds that no replay covered (digest the journals with the histories' digests)", uncheckedFeedCount);
+        // A stream counts as received over either protocol.
+        Map<Integer, Long> unreceivedCounts = journals.stream()
+                .flatMap(journal -> journal.streams().stream())
+                .collect(Collectors.toMap(
+                        stream -> StreamId.toKey(
+                                stream.id().session(), stream.id().partition()),
+                        this::countUnreceivedReports,
+                        Math::min));
         findings.addOmission(
                 "journaled reports that these histories did not receive",
-                journals.stream()
-                        .flatMap(journal -> journal.streams().stream())
-                        .mapToLong(this::countUnreceivedReports)
-                        .sum());
+                unreceivedCounts.values().stream().mapToLong(Long::longValue).sum());
     }
 
     private long countUnreceivedReports(StreamDigest journaled) {

@@ -5,6 +5,7 @@ import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
@@ -14,6 +15,7 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import java.util.List;
 import org.agrona.collections.Hashing;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Reads one history once: checks what needs no other data, and digests the rest. */
@@ -21,6 +23,7 @@ final class HistoryDigester implements HistoryListener {
     private final Findings findings = new Findings();
     private final RequestTracker requests = new RequestTracker(findings);
     private final Long2ObjectHashMap<ReceivedStream> streams = new Long2ObjectHashMap<>();
+    private final Int2ObjectHashMap<FixSessionChecker> fixSessions = new Int2ObjectHashMap<>();
     private long requestCount;
     private long reportCount;
 
@@ -38,6 +41,7 @@ final class HistoryDigester implements HistoryListener {
             }
         }
         orders.requests.checkAllAnswered();
+        orders.fixSessions.values().forEach(FixSessionChecker::checkGapsFilled);
         List<StreamDigest> streamDigests = orders.streams.values().stream()
                 .flatMap(stream -> stream.buildDigests().stream())
                 .toList();
@@ -67,8 +71,19 @@ final class HistoryDigester implements HistoryListener {
     }
 
     @Override
+    public void onFixMessage(int session, FixDelivery delivery, long msgSeqNum, long nextSeqNum) {
+        fixSessions
+                .computeIfAbsent(session, unused -> new FixSessionChecker(session, findings))
+                .checkSeqNum(delivery, msgSeqNum, nextSeqNum);
+    }
+
+    @Override
     public void onReport(int receivingSession, ReportDecoder report, long timeNs) {
         reportCount++;
+        FixSessionChecker fixSession = fixSessions.get(receivingSession);
+        if (fixSession != null && receivingSession == report.session()) {
+            fixSession.checkOrderState(report);
+        }
         if (report.reportSequence() == 0) {
             checkGatewayReport(report);
             return;
@@ -89,7 +104,7 @@ final class HistoryDigester implements HistoryListener {
             if (request == null) {
                 hasher.addUnknownRequest();
             } else {
-                hasher.addRequest(request.hash, false);
+                hasher.addRequest(fixSession == null ? request.hash : request.termsHash, false);
             }
         }
         hasher.addReport(report);
@@ -97,9 +112,13 @@ final class HistoryDigester implements HistoryListener {
 
     private void checkGatewayReport(ReportDecoder report) {
         requests.checkAnswer(report);
-        switch (report.reportType()) {
-            case BUSY, UNAVAILABLE, REJECTED, DUPLICATE -> {}
-            default -> findings.addViolation(Promise.REPORT_SEQUENCE, "a matcher's report has no sequence: " + report);
+        boolean isGatewayAnswer = switch (report.reportType()) {
+            case BUSY, UNAVAILABLE, REJECTED, DUPLICATE -> true;
+            case NOT_OPEN -> fixSessions.containsKey(report.session());
+            default -> false;
+        };
+        if (!isGatewayAnswer) {
+            findings.addViolation(Promise.REPORT_SEQUENCE, "a matcher's report has no sequence: " + report);
         }
     }
 
@@ -107,7 +126,8 @@ final class HistoryDigester implements HistoryListener {
         long key = Hashing.compoundKey(receivingSession, StreamId.toKey(session, partition));
         ReceivedStream stream = streams.get(key);
         if (stream == null) {
-            stream = new ReceivedStream(new StreamId(session, partition), receivingSession, login, findings);
+            StreamId id = new StreamId(session, partition, fixSessions.containsKey(receivingSession));
+            stream = new ReceivedStream(id, receivingSession, login, findings);
             streams.put(key, stream);
         }
         return stream;

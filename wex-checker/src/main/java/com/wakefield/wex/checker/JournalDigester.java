@@ -28,8 +28,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Replays one replica's journal through the reference book: digests the reports and checks the recorded feeds. */
 final class JournalDigester {
@@ -127,7 +129,8 @@ final class JournalDigester {
 
     private List<StreamDigest> buildStreams() {
         return sessions.values().stream()
-                .map(session -> session.hasher.buildDigest())
+                .flatMap(session -> Stream.concat(Stream.of(session.hasher), Stream.ofNullable(session.fixHasher)))
+                .map(StreamHasher::buildDigest)
                 .toList();
     }
 
@@ -171,6 +174,10 @@ final class JournalDigester {
 
     private void onReport(ReportDecoder report) {
         Session session = getSession(report.session());
+        StreamHasher fixHasher = StreamHasher.isEvent(report) ? session.fixHasher : null;
+        if (fixHasher != null) {
+            fixHasher.skipReportsBefore(report);
+        }
         if (StreamHasher.needsRequest(report)) {
             frame.decode(orderInput);
             boolean reordered =
@@ -178,8 +185,14 @@ final class JournalDigester {
             session.loginNumber = orderInput.loginNumber();
             session.requestId = report.requestId();
             session.hasher.addRequest(Hashes.hashRequest(orderInput.request()), reordered);
+            if (fixHasher != null) {
+                fixHasher.addRequest(Hashes.hashRequestTerms(orderInput.request()), reordered);
+            }
         }
         session.hasher.addReport(report);
+        if (fixHasher != null) {
+            fixHasher.addReport(report);
+        }
         FeedVerifier feed = feeds.get(report.symbol());
         if (feed != null) {
             changedFeeds.add(feed);
@@ -192,17 +205,26 @@ final class JournalDigester {
 
     private Session createSession(int session) {
         StreamId id = new StreamId(session, scan.getJournal().partition());
-        return new Session(new StreamHasher(id, session, 0, requestedCheckpoints.getOrDefault(id, List.of())));
+        StreamId fixId = new StreamId(session, id.partition(), true);
+        // A journal does not say which sessions use FIX.
+        boolean isOnlyNative = requestedCheckpoints.containsKey(id) && !requestedCheckpoints.containsKey(fixId);
+        return new Session(createHasher(id), isOnlyNative ? null : createHasher(fixId));
+    }
+
+    private StreamHasher createHasher(StreamId id) {
+        return new StreamHasher(id, id.session(), 0, requestedCheckpoints.getOrDefault(id, List.of()));
     }
 
     /** A session's reports, with the login number and ID of its last answered request. */
     private static final class Session {
         final StreamHasher hasher;
+        final @Nullable StreamHasher fixHasher;
         int loginNumber;
         long requestId;
 
-        Session(StreamHasher hasher) {
+        Session(StreamHasher hasher, @Nullable StreamHasher fixHasher) {
             this.hasher = hasher;
+            this.fixHasher = fixHasher;
         }
     }
 }

@@ -46,7 +46,9 @@ final class ReceivedStream {
         long sequence = report.reportSequence();
         StreamHasher hasher = ranges.peekLast();
         long expectedSequence = hasher == null ? login.nextReportSequence() : hasher.getReportSequence() + 1;
-        if (sequence != expectedSequence) {
+        // Over FIX, only the journal can tell whether a skipped report was an event.
+        boolean hasGap = sequence > expectedSequence && !id.overFix();
+        if (hasGap || sequence < expectedSequence) {
             findings.addViolation(
                     Promise.REPORT_SEQUENCE,
                     "session " + receivingSession + " received report " + sequence + " of " + id + ", expected "
@@ -55,11 +57,14 @@ final class ReceivedStream {
         if (sequence < expectedSequence) {
             return null;
         }
-        if (hasher == null || sequence > expectedSequence) {
+        if (hasher == null || hasGap) {
             hasher = new StreamHasher(id, receivingSession, sequence - 1, List.of(login.lastReportSequence()));
             ranges.add(hasher);
         }
-        if (RequestTracker.isEffectOfOrderId(report.reportType())) {
+        hasher.skipReportsBefore(report);
+        // A FIX drop copy has other clients' ClOrdIDs, which need not increase.
+        boolean hasOrderIds = !id.overFix() || receivingSession == id.session();
+        if (hasOrderIds && RequestTracker.isEffectOfOrderId(report.reportType())) {
             checkOrderId(report);
         }
         return hasher;

@@ -11,9 +11,9 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Finds the report behind a difference between digests, by reading the local histories and journal again. */
 final class ReportDiffer {
@@ -35,8 +35,8 @@ final class ReportDiffer {
             return "";
         }
         used = true;
-        RangeCollector expected = new RangeCollector(stream, range, new TreeMap<>());
-        RangeCollector received = new RangeCollector(stream, range, new TreeMap<>());
+        RangeCollector expected = new RangeCollector(stream, range, new HashMap<>());
+        RangeCollector received = new RangeCollector(stream, range, new HashMap<>());
         try {
             for (ReplicaJournal journal : journals) {
                 if (journal.name().equals(journalName)) {
@@ -49,16 +49,25 @@ final class ReportDiffer {
         } catch (IOException | UncheckedIOException e) {
             return " (reading the data again failed: " + e.getMessage() + ")";
         }
-        for (Map.Entry<Long, String> report : received.reports().entrySet()) {
-            String expectedReport = expected.reports().get(report.getKey());
-            if (!report.getValue().equals(expectedReport)) {
-                return String.format("%n    received %s%n    expected %s", report.getValue(), expectedReport);
+        if (received.reports().isEmpty()) {
+            return "";
+        }
+        for (long sequence = range.startSequence() + 1; sequence <= range.lastSequence(); sequence++) {
+            HashedReport receivedReport = received.reports().getOrDefault(sequence, HashedReport.MISSING);
+            HashedReport expectedReport = expected.reports().getOrDefault(sequence, HashedReport.MISSING);
+            if (receivedReport.hash() != expectedReport.hash()) {
+                return String.format(
+                        "%n    received %s%n    expected %s", receivedReport.text(), expectedReport.text());
             }
         }
         return "";
     }
 
-    private record RangeCollector(StreamDigest stream, StreamComparison range, Map<Long, String> reports)
+    private record HashedReport(long hash, String text) {
+        static final HashedReport MISSING = new HashedReport(0, "nothing");
+    }
+
+    private record RangeCollector(StreamDigest stream, StreamComparison range, Map<Long, HashedReport> reports)
             implements HistoryListener, ReportListener {
         @Override
         public void onReport(int receivingSession, ReportDecoder report, long timeNs) {
@@ -73,9 +82,14 @@ final class ReportDiffer {
             if (report.session() == stream.id().session()
                     && report.partition() == stream.id().partition()
                     && sequence > range.startSequence()
-                    && sequence <= range.lastSequence()) {
+                    && sequence <= range.lastSequence()
+                    && (!stream.id().overFix() || StreamHasher.isEvent(report))) {
                 String text = report.toString();
-                reports.put(sequence, Symbols.decode(report.symbol()) + " " + text.substring(text.indexOf(':') + 1));
+                reports.put(
+                        sequence,
+                        new HashedReport(
+                                StreamHasher.hashReport(stream.id(), report),
+                                Symbols.decode(report.symbol()) + " " + text.substring(text.indexOf(':') + 1)));
             }
         }
     }

@@ -14,6 +14,7 @@ final class SentRequest {
     final long requestId;
     final long symbol;
     final long hash;
+    final long termsHash;
 
     /** The new order ID, or the target of a cancel. */
     final long orderId;
@@ -44,6 +45,7 @@ final class SentRequest {
         this.quantity = request.quantity();
         this.price = request.price();
         this.hash = Hashes.hashRequest(request);
+        this.termsHash = Hashes.hashRequestTerms(request);
         this.missingAnswerCount =
                 action == Action.MASS_CANCEL && symbol == Symbols.ALL ? Math.max(1, partitionCount) : 1;
         this.answeredPartitions = missingAnswerCount > 1 ? new IntHashSet() : null;

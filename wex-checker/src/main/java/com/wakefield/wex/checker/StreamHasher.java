@@ -46,6 +46,22 @@ final class StreamHasher {
         return report.requestId() != 0 && report.reportType() != ReportType.MASS_CANCELED;
     }
 
+    static boolean isEvent(ReportDecoder report) {
+        return report.symbolSequence() != 0;
+    }
+
+    static long hashReport(StreamId id, ReportDecoder report) {
+        return id.overFix() ? Hashes.hashEvent(report) : Hashes.hashReport(report);
+    }
+
+    /** Passes over the reports before {@code event}, which a stream over FIX leaves out. */
+    void skipReportsBefore(ReportDecoder event) {
+        reportSequence = event.reportSequence() - 1;
+        if (reportSequence >= nextCheckpointSequence) {
+            addCheckpoint();
+        }
+    }
+
     long getReportSequence() {
         return reportSequence;
     }
@@ -61,7 +77,7 @@ final class StreamHasher {
     }
 
     void addReport(ReportDecoder report) {
-        reportHash += Hashes.hashReport(report);
+        reportHash += hashReport(id, report);
         if (++reportSequence == nextCheckpointSequence) {
             addCheckpoint();
         }

@@ -61,10 +61,13 @@ final class ScriptedRun {
     void startHistory() {
         histories.add(new MemoryHistory("run-" + histories.size()));
         for (int session : List.of(BUYER, SELLER)) {
-            journalInput(
-                    new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
+            journalLogin(session);
             openStream(session, 0);
         }
+    }
+
+    void journalLogin(int session) {
+        journalInput(new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
     }
 
     /** Records the StreamOpened message that follows a login of {@code session}. */
@@ -154,6 +157,7 @@ final class ScriptedRun {
                 .reportType(type)
                 .session(request.session())
                 .symbol(ACME)
+                .firstOrderId(request.getDecoder().firstOrderId())
                 .requestId(request.getDecoder().requestId());
         deliverReport(report);
     }

@@ -8,6 +8,7 @@ public enum Promise {
     FINAL_REFUSAL("a busy or rejected order ID never takes effect"),
     REQUEST_INTEGRITY("requests are journaled as sent, in order"),
     REPORT_SEQUENCE("reports arrive once, in order, without gaps"),
+    FIX_SEQUENCE("FIX sequence numbers have no gap and are never reused"),
     EVENT_SEQUENCE("everyone sees one event sequence per symbol, matched by the rules"),
     FILL_AGREEMENT("both sides of a trade agree"),
     FEED_BOOKS("feeds show only books that existed"),

@@ -9,8 +9,16 @@ import java.util.List;
  * sequences that they share, wherever each of them starts.
  */
 public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> checkpoints) {
-    /** Identifies a stream of reports. */
-    public record StreamId(int session, int partition) {
+    /**
+     * Identifies a stream of reports.
+     *
+     * @param overFix whether it is the part that a FIX session can compare: only the events, without the client's IDs
+     */
+    public record StreamId(int session, int partition, boolean overFix) {
+        public StreamId(int session, int partition) {
+            this(session, partition, false);
+        }
+
         /** Returns a distinct key for each stream, for look-ups that must not allocate. */
         public static int toKey(int session, int partition) {
             return session * MarketRules.MAX_PARTITION_COUNT + partition;
@@ -18,7 +26,7 @@ public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> c
 
         @Override
         public String toString() {
-            return "session " + session + " in partition " + partition;
+            return "session " + session + " in partition " + partition + (overFix ? " over FIX" : "");
         }
     }
 

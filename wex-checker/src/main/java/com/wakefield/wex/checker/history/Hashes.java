@@ -29,6 +29,25 @@ public final class Hashes {
         return combine(combine(hash, request.orderTypeRaw()), options);
     }
 
+    /** Hashes the fields of a request that a FIX gateway passes on. It replaces the IDs with its own. */
+    public static long hashRequestTerms(RequestDecoder request) {
+        long hash = combine(combine(0, request.actionRaw()), request.symbol());
+        hash = combine(combine(hash, request.price()), request.quantity());
+        if (request.action() != Action.ENTER) {
+            return hash;
+        }
+        return combine(combine(combine(hash, request.sideRaw()), request.orderTypeRaw()), request.timeInForceRaw());
+    }
+
+    /** Hashes the fields of an event that its FIX ExecutionReport carries unchanged. */
+    public static long hashEvent(ReportDecoder event) {
+        long hash = combine(combine(0, event.reportSequence()), event.reportTypeRaw());
+        hash = combine(combine(combine(hash, event.sideRaw()), event.reasonRaw()), event.liquidityRaw());
+        hash = combine(combine(hash, event.exchangeOrderId()), event.matchId());
+        hash = combine(combine(hash, event.symbol()), event.symbolSequence());
+        return combine(combine(combine(hash, event.quantity()), event.leavesQuantity()), event.price());
+    }
+
     public static long hashReport(ReportDecoder report) {
         long hash = 0;
         for (int offset = 0; offset < ReportDecoder.BLOCK_LENGTH; offset += Long.BYTES) {

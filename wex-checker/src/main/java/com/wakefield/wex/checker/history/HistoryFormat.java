@@ -28,7 +28,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class HistoryFormat {
     static final int MAGIC = 0x48584557;
-    static final int VERSION = 1;
+
+    /** Version 2 added {@link #FIX_MESSAGE}, so its reader also reads version 1. */
+    static final int VERSION = 2;
+
     static final int VERSION_OFFSET = 4;
     static final int CHECKSUM_OFFSET = 8;
     static final int LIMIT_OFFSET = 12;
@@ -41,6 +44,8 @@ final class HistoryFormat {
     static final int BODY_OFFSET = 16;
     static final int SYMBOL_SEQUENCE_OFFSET = 24;
     static final int DIGEST_OFFSET = 32;
+    static final int DELIVERY_OFFSET = 12;
+    static final int SEQ_NUM_COUNT_OFFSET = 24;
     static final int MAX_MESSAGE_LENGTH = 128;
 
     static final byte REQUEST = 0;
@@ -53,12 +58,13 @@ final class HistoryFormat {
     static final byte READING_RESUMED = 7;
     static final byte LOAD_EASED = 8;
     static final byte END = 9;
+    static final byte FIX_MESSAGE = 10;
 
     private HistoryFormat() {}
 
     /** Returns one codec for each record type, indexed by type. */
     static DeltaCodec[] createCodecs() {
-        DeltaCodec[] codecs = new DeltaCodec[END + 1];
+        DeltaCodec[] codecs = new DeltaCodec[FIX_MESSAGE + 1];
         Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
         return codecs;
     }
@@ -84,6 +90,7 @@ final class HistoryFormat {
             case REPORT -> BODY_OFFSET + ReportDecoder.BLOCK_LENGTH;
             case STREAM_OPENED -> BODY_OFFSET + StreamOpenedDecoder.BLOCK_LENGTH;
             case BOOK -> DIGEST_OFFSET + Long.BYTES;
+            case FIX_MESSAGE -> SEQ_NUM_COUNT_OFFSET + Long.BYTES;
             case SUBSCRIPTION, CATCH_UP_ALLOWANCE -> BODY_OFFSET + Long.BYTES;
             default -> BODY_OFFSET;
         };

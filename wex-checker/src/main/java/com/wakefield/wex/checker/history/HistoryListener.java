@@ -15,6 +15,8 @@ public interface HistoryListener {
 
     default void onStreamOpened(int receivingSession, StreamOpenedDecoder stream, long timeNs) {}
 
+    default void onFixMessage(int session, FixDelivery delivery, long msgSeqNum, long nextSeqNum) {}
+
     default void onSubscription(int subscriber, long symbol, long timeNs) {}
 
     default void onBook(int subscriber, long symbol, long symbolSequence, int depth, long digest, long timeNs) {}

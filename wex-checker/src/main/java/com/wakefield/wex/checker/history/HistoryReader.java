@@ -12,6 +12,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A cursor over the records of one history. A damaged or truncated history raises {@link UncheckedIOException}. */
 public final class HistoryReader implements AutoCloseable {
+    private static final FixDelivery[] FIX_DELIVERIES = FixDelivery.values();
+
     private final String name;
     private final BlockSource source;
     private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
@@ -75,6 +77,12 @@ public final class HistoryReader implements AutoCloseable {
             case HistoryFormat.REQUEST -> listener.onRequest(client, request, timeNs);
             case HistoryFormat.REPORT -> listener.onReport(client + report.session(), report, timeNs);
             case HistoryFormat.STREAM_OPENED -> listener.onStreamOpened(client, stream, timeNs);
+            case HistoryFormat.FIX_MESSAGE ->
+                listener.onFixMessage(
+                        client,
+                        FIX_DELIVERIES[message.getInt(HistoryFormat.DELIVERY_OFFSET, ByteOrder.LITTLE_ENDIAN)],
+                        getField(HistoryFormat.BODY_OFFSET),
+                        getField(HistoryFormat.BODY_OFFSET) + getField(HistoryFormat.SEQ_NUM_COUNT_OFFSET));
             case HistoryFormat.BOOK ->
                 listener.onBook(
                         client,

@@ -46,6 +46,21 @@ public final class HistoryWriter implements AutoCloseable {
         appendRecord(HistoryFormat.STREAM_OPENED, receivingSession, arrivalTimeNs);
     }
 
+    /**
+     * Records the arrival of a FIX message, whether or not it is in sequence. It precedes the report that the message
+     * carries, and marks {@code session} as a FIX session.
+     *
+     * @param nextSeqNum the NewSeqNo of a gap fill, otherwise {@code msgSeqNum + 1}
+     */
+    @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the format.
+    public void recordFixMessage(
+            int session, FixDelivery delivery, long msgSeqNum, long nextSeqNum, long arrivalTimeNs) {
+        message.putInt(HistoryFormat.DELIVERY_OFFSET, delivery.ordinal(), ByteOrder.LITTLE_ENDIAN);
+        message.putLong(HistoryFormat.BODY_OFFSET, msgSeqNum, ByteOrder.LITTLE_ENDIAN);
+        message.putLong(HistoryFormat.SEQ_NUM_COUNT_OFFSET, nextSeqNum - msgSeqNum, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.FIX_MESSAGE, session, arrivalTimeNs);
+    }
+
     /** Records that {@code subscriber} follows {@code symbol} from now on. */
     public void recordSubscription(int subscriber, long symbol, long timeNs) {
         message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);

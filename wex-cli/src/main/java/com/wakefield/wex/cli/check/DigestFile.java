@@ -17,7 +17,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** A {@link Digest} on disk: a line with the format version, then JSON, all compressed with gzip. */
 final class DigestFile {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final byte[] HEADER = ("wex-digest " + VERSION + "\n").getBytes(StandardCharsets.US_ASCII);
     private static final JsonMapper JSON = JsonMapper.builder()
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
