@@ -14,6 +14,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
@@ -58,6 +59,12 @@ public final class GatewayNode implements Node, Acceptor {
     @Override
     public Role getRole() {
         return Role.UP;
+    }
+
+    @Override
+    public void collectMetrics(MetricSink sink) {
+        sink.addGauge("member_connections", "The connections of members and drop copies.", connections.getCount());
+        partitions.forEach(partition -> partition.collectMetrics(sink));
     }
 
     @Override

@@ -33,6 +33,10 @@ final class MemberConnections {
                 .scheduleRepeating(TRIM_INTERVAL_NS);
     }
 
+    int getCount() {
+        return connections.size();
+    }
+
     /** Always admits {@code added}: the older connections of its account may be those of a host that has failed. */
     void add(MemberConnection added) {
         List<MemberConnection> accountConnections = getAccountConnections(added);

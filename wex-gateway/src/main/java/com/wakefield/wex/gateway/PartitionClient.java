@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -48,6 +49,7 @@ final class PartitionClient {
     private long epoch;
     private long seenEpoch;
     private long seenPosition;
+    private long busyCount;
     private long creditShortSinceNs = Long.MAX_VALUE;
 
     PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index) {
@@ -71,6 +73,17 @@ final class PartitionClient {
 
     ReportRouter getReportRouter() {
         return reportRouter;
+    }
+
+    void countBusyReply() {
+        busyCount++;
+    }
+
+    void collectMetrics(MetricSink sink) {
+        String[] labels = {"partition", Integer.toString(index)};
+        sink.addCounter(
+                "inputs", "The requests and logins that a partition has saved.", window.getFirstSequence() - 1, labels);
+        sink.addCounter("busy_replies", "The orders that were answered with busy or unavailable.", busyCount, labels);
     }
 
     boolean hasPrimary() {

@@ -120,6 +120,7 @@ final class SessionRoute {
     private void refuseExpiredOrder(OrderInputDecoder input) {
         RequestDecoder request = input.request();
         boolean isUnusedId = confirmed && request.orderId() > mark && !Booleans.decode(input.knownDuplicate());
+        partition.countBusyReply();
         output.refuse(
                 request, partition.getIndex(), isUnusedId ? ReportType.BUSY : ReportType.UNAVAILABLE, Reason.NONE);
     }

@@ -9,7 +9,9 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.List;
 
 /**
@@ -17,6 +19,8 @@ import java.util.List;
  * its readers do can delay a replica, and a standby publisher derives exactly the same feeds.
  */
 public final class PublisherNode implements Node {
+    private final EventLoop loop;
+    private final MarketMetrics marketMetrics = new MarketMetrics();
     private final PublisherBooks books;
     private final ItchFeed itchFeed;
     private final Checkpointer checkpointer;
@@ -25,6 +29,7 @@ public final class PublisherNode implements Node {
     private final ClientDrain drain;
 
     public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
+        this.loop = loop;
         List<Listing> listings = cluster.listings().stream()
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
@@ -40,6 +45,12 @@ public final class PublisherNode implements Node {
     @Override
     public Role getRole() {
         return follower.isCurrent() ? Role.UP : Role.RECOVERING;
+    }
+
+    @Override
+    public void collectMetrics(MetricSink sink) {
+        books.getConflator().collectMetrics(sink);
+        marketMetrics.collectMetrics(sink, books.getEngine(), loop.getNowNs());
     }
 
     @Override
@@ -72,6 +83,7 @@ public final class PublisherNode implements Node {
             itchFeed.applyEntry(entry);
             books.publishNewListings();
             checkpointer.onEntryApplied(entry);
+            loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - entry.getTimestampNs());
         }
 
         @Override

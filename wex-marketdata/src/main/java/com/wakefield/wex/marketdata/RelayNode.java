@@ -26,7 +26,9 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -93,6 +95,22 @@ public final class RelayNode implements Node {
     }
 
     @Override
+    public void collectMetrics(MetricSink sink) {
+        conflator.collectMetrics(sink);
+        for (FeedClient link : linksByParents.values()) {
+            Endpoint parent = link.findServer();
+            if (parent != null) {
+                sink.addGauge(
+                        "feed_parent_ready",
+                        "1 if a connected parent is responsive and has all of its upstream.",
+                        link.isReady() ? 1 : 0,
+                        "parent",
+                        parent.toString());
+            }
+        }
+    }
+
+    @Override
     public boolean isReady() {
         return !drain.hasStarted() && linksByParents.values().stream().allMatch(FeedClient::isReady);
     }
@@ -115,12 +133,16 @@ public final class RelayNode implements Node {
 
     private final class Upstream implements BookSource, FeedListener {
         private static final long RETRY_DELAY_NS = SECONDS.toNanos(1);
+        private static final int UPDATES_PER_AGE_SAMPLE = 16;
 
         private final LongHashSet rejectedSymbols = new LongHashSet();
         private final BookPrefetcher prefetcher = new BookPrefetcher();
+        private final EventLoop loop;
         private final Timer retryTimer;
+        private int updateCount;
 
         Upstream(EventLoop loop) {
+            this.loop = loop;
             retryTimer = loop.createTimer(this::retryRejectedSymbols);
         }
 
@@ -151,6 +173,9 @@ public final class RelayNode implements Node {
             int topicIndex = topics.findIndex(book.getSymbol());
             books[topicIndex] = book;
             conflator.markChanged(topicIndex, changedSinceNs);
+            if (++updateCount % UPDATES_PER_AGE_SAMPLE == 0 && changedSinceNs != 0 && !book.isStale()) {
+                loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - changedSinceNs);
+            }
         }
 
         @Override

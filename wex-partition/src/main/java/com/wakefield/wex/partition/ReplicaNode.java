@@ -12,6 +12,7 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
 
@@ -53,6 +54,11 @@ public final class ReplicaNode implements Node {
             case BACKUP -> Role.BACKUP;
             default -> Role.RECOVERING;
         };
+    }
+
+    @Override
+    public void collectMetrics(MetricSink sink) {
+        replica.collectMetrics(sink);
     }
 
     @Override

@@ -29,6 +29,7 @@ import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Worker;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -162,6 +163,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     /** Returns the epoch of the last applied entry. */
     public long getAppliedEpoch() {
         return storage.getApplier().getEpoch();
+    }
+
+    public void collectMetrics(MetricSink sink) {
+        new ReplicaMetrics(state, peerSet, storage).collectMetrics(sink, loop.getNowNs());
     }
 
     /** Returns a cursor at the entry that starts at {@code position}. Poll it only up to the saved position. */

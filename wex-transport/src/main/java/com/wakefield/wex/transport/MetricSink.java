@@ -12,4 +12,8 @@ public interface MetricSink {
     void addCounter(String name, String help, long value, String... labels);
 
     void addGauge(String name, String help, double value, String... labels);
+
+    default void addGauge(String name, String help, long value, String... labels) {
+        addGauge(name, help, (double) value, labels);
+    }
 }

@@ -24,6 +24,8 @@ public final class StageLatencies {
         MATCH,
         /** Replica: from one input's answer to the next within an entry. Sampled. */
         MATCH_INPUT,
+        /** Publisher or relay: from the primary's timestamp of an event until it arrives here. Relays sample it. */
+        FEED,
         /** Any node: writing one iteration's output to the sockets. */
         REPLY,
         /** Any node: a whole iteration of the event loop that had work. */

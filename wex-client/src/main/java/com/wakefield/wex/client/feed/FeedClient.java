@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookEncoder;
 import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +100,11 @@ public final class FeedClient implements AutoCloseable {
     public @Nullable Book findBook(long symbol) {
         Subscription subscription = subscriptions.get(symbol);
         return subscription != null && subscription.hasImage ? subscription.book : null;
+    }
+
+    /** Returns the server that the client is connected to, or null. */
+    public @Nullable Endpoint findServer() {
+        return connector.findServer();
     }
 
     /** Returns whether the client is connected to a responsive server that has all of its upstream. */

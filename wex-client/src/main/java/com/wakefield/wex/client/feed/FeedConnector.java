@@ -85,6 +85,11 @@ final class FeedConnector {
         return active == null ? null : active.connection;
     }
 
+    @Nullable
+    Endpoint findServer() {
+        return active == null ? null : active.server;
+    }
+
     boolean isReady() {
         return ready;
     }

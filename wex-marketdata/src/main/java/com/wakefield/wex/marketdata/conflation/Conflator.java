@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata.conflation;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,12 @@ public final class Conflator {
             waitingSessions.clear();
             awaitedTopics.clear();
         }
+    }
+
+    public void collectMetrics(MetricSink sink) {
+        sink.addGauge("feed_connections", "The connections of subscribers and child relays.", connectionCount);
+        sink.addGauge("feed_max_connections", "The limit of feed connections.", limits.maxConnections());
+        sink.addGauge("feed_subscriptions", "The subscribed pairs of a connection and a symbol.", subscriptionCount);
     }
 
     public boolean hasSubscriptions() {
