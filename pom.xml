@@ -21,6 +21,7 @@
     <module>wex-transport</module>
     <module>wex-config</module>
     <module>wex-test-support</module>
+    <module>wex-admin</module>
     <module>wex-checker</module>
     <module>wex-matching</module>
     <module>wex-replication</module>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>
-      <artifactId>wex-config</artifactId>
+      <artifactId>wex-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>com.wakefield.wex</groupId>
-      <artifactId>wex-config</artifactId>
+      <artifactId>wex-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -63,6 +63,7 @@
               </systemProperties>
               <arguments>
                 <argument>${schema.directory}/connection.xml</argument>
+                <argument>${schema.directory}/admin.xml</argument>
                 <argument>${schema.directory}/order-entry.xml</argument>
                 <argument>${schema.directory}/journal.xml</argument>
                 <argument>${schema.directory}/partition-link.xml</argument>

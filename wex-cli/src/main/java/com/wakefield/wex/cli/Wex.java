@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli;
 
+import com.wakefield.wex.cli.admin.AdminCommand;
 import com.wakefield.wex.cli.book.BookCommand;
 import com.wakefield.wex.cli.chaos.ChaosCommand;
 import com.wakefield.wex.cli.chaos.DemoCommand;
@@ -31,6 +32,7 @@ public final class Wex {
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            AdminCommand.class,
             BookCommand.class,
             OrderCommand.class,
             LoadCommand.class,

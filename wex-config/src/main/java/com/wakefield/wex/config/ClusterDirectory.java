@@ -1,9 +1,13 @@
 package com.wakefield.wex.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,7 +19,6 @@ import java.util.stream.Stream;
 public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     private static final String SECRET_FILE_NAME = "cluster.secret";
     private static final String PID_DIRECTORY_NAME = "run";
-    private static final int MIN_SECRET_LENGTH = 16;
 
     public ClusterDirectory {
         path = path.toAbsolutePath();
@@ -46,8 +49,8 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         FileSystemDisk disk = new FileSystemDisk(path);
         SymbolsFile.write(path.resolve(SymbolsFile.NAME), Listings.assignPartitions(listings, partitionCount));
         CredentialsFile.write(path.resolve(CredentialsFile.NAME), accounts);
-        TextFiles.writeSecret(
-                path.resolve(SECRET_FILE_NAME), Accounts.generatePassword(Accounts.PASSWORD_LENGTH, random) + "\n");
+        TextFiles.writeSecret(path.resolve(SECRET_FILE_NAME), Secrets.generateSecret() + "\n");
+        directory.writeFirstOperator(Secrets.generateSecret());
         clusterFile.write(path.resolve(ClusterFile.NAME));
         disk.syncDirectory();
         return directory;
@@ -74,6 +77,21 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 readSecret(),
                 clusterFile.tls(),
                 MembersFile.read(path.resolve(MembersFile.NAME), accounts));
+    }
+
+    /**
+     * Reads the operators. A directory of version 0.1.0 has none and gains one here. That secret is derived from the
+     * cluster's, so that every host's copy gains the same.
+     */
+    public List<Credentials> loadOperators() {
+        Path file = path.resolve(OperatorsFile.NAME);
+        return DirectoryLock.callLocked(path, () -> {
+            if (!Files.exists(file)) {
+                writeFirstOperator(HexFormat.of()
+                        .formatHex(Secrets.deriveKey(readSecret(), "wex-first-operator".getBytes(UTF_8))));
+            }
+            return OperatorsFile.read(file);
+        });
     }
 
     public List<NodeConfig> getNodes() {
@@ -119,7 +137,8 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     /** A new cluster must neither overwrite a file nor adopt another cluster's journals. */
     private void requireUnused() {
-        Stream<Path> files = Stream.of(ClusterFile.NAME, SymbolsFile.NAME, CredentialsFile.NAME, SECRET_FILE_NAME)
+        Stream<Path> files = Stream.of(
+                        ClusterFile.NAME, SymbolsFile.NAME, CredentialsFile.NAME, OperatorsFile.NAME, SECRET_FILE_NAME)
                 .map(path::resolve);
         for (Path target : Stream.concat(files, getNodes().stream().map(this::getDataDirectory))
                 .toList()) {
@@ -132,10 +151,15 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     private String readSecret() {
         Path file = path.resolve(SECRET_FILE_NAME);
-        String secret = TextFiles.read(file).strip();
-        if (secret.length() < MIN_SECRET_LENGTH) {
-            throw new InputException(file, 1, "the secret must have at least " + MIN_SECRET_LENGTH + " characters");
+        try {
+            return Secrets.requireMinLength(TextFiles.read(file).strip());
+        } catch (IllegalArgumentException e) {
+            throw new InputException(file, 1, String.valueOf(e.getMessage()));
         }
-        return secret;
+    }
+
+    private void writeFirstOperator(String secret) {
+        OperatorsFile.write(
+                path.resolve(OperatorsFile.NAME), List.of(new Credentials(OperatorsFile.FIRST_OPERATOR, secret)));
     }
 }

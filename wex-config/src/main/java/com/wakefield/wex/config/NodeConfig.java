@@ -24,6 +24,12 @@ public record NodeConfig(
         return host.matches("localhost|127\\..*|::1");
     }
 
+    public NodeConfig withPort(Service service, int port) {
+        Map<Service, Integer> changedPorts = new TreeMap<>(ports);
+        changedPorts.put(service, port);
+        return new NodeConfig(name, kind, host, changedPorts, partition, tier, generation);
+    }
+
     /** Returns the address at which this node offers {@code service}. */
     public Endpoint getEndpoint(Service service) {
         Integer port = ports.get(service);

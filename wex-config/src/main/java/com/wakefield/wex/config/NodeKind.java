@@ -12,10 +12,10 @@ public enum NodeKind {
     /** Returns the services for which a node of this kind needs a port. */
     public List<Service> getServices() {
         return switch (this) {
-            case REPLICA -> List.of(Service.REPLICATION, Service.LINK, Service.HTTP);
-            case GATEWAY -> List.of(Service.ORDER, Service.HTTP);
-            case PUBLISHER -> List.of(Service.FEED, Service.ITCH, Service.GLIMPSE, Service.HTTP);
-            case RELAY -> List.of(Service.FEED, Service.WEBSOCKET, Service.HTTP);
+            case REPLICA -> List.of(Service.REPLICATION, Service.LINK, Service.HTTP, Service.ADMIN);
+            case GATEWAY -> List.of(Service.ORDER, Service.HTTP, Service.ADMIN);
+            case PUBLISHER -> List.of(Service.FEED, Service.ITCH, Service.GLIMPSE, Service.HTTP, Service.ADMIN);
+            case RELAY -> List.of(Service.FEED, Service.WEBSOCKET, Service.HTTP, Service.ADMIN);
         };
     }
 

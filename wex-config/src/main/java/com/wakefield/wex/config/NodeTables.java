@@ -3,6 +3,7 @@ package com.wakefield.wex.config;
 import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.protocol.MarketRules;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -12,14 +13,12 @@ import java.util.Map;
 final class NodeTables {
     static final int MAX_PORT = 65_535;
 
-    /** A node's name is also a file name and the username of its links. */
-    private static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,31}";
-
     private NodeTables() {}
 
     static List<NodeConfig> read(TomlSection root) {
         List<TomlSection> sections = root.getTables("node");
-        List<NodeConfig> nodes = sections.stream().map(NodeTables::readNode).toList();
+        List<NodeConfig> nodes =
+                addMissingAdminPorts(sections.stream().map(NodeTables::readNode).toList());
         Map<String, Integer> lineNumbers = new HashMap<>();
         for (int index = 0; index < nodes.size(); index++) {
             NodeConfig node = nodes.get(index);
@@ -53,10 +52,7 @@ final class NodeTables {
     }
 
     private static NodeConfig readNode(TomlSection section) {
-        String name = section.getString("name");
-        if (!name.matches(NAME_PATTERN)) {
-            throw section.createError("name", "name '" + name + "' must match " + NAME_PATTERN);
-        }
+        String name = section.convertValue("name", () -> Names.requireValid(section.getString("name")));
         NodeKind kind =
                 section.convertValue("kind", () -> EnumNames.parse(section.getString("kind"), NodeKind.values()));
         boolean hasGeneration = kind == NodeKind.REPLICA && section.hasKey("generation");
@@ -77,10 +73,25 @@ final class NodeTables {
     private static Map<Service, Integer> readPorts(TomlSection section, NodeKind kind) {
         Map<Service, Integer> ports = new EnumMap<>(Service.class);
         for (Service service : kind.getServices()) {
-            ports.put(service, section.getInt(EnumNames.format(service), 1, MAX_PORT));
+            String key = EnumNames.format(service);
+            if (service != Service.ADMIN || section.hasKey(key)) {
+                ports.put(service, section.getInt(key, 1, MAX_PORT));
+            }
         }
         section.rejectUnknownKeys();
         return ports;
+    }
+
+    /** Files of version 0.1.0 have no admin ports. Those follow the highest port, so every host derives the same. */
+    private static List<NodeConfig> addMissingAdminPorts(List<NodeConfig> nodes) {
+        int highestPort =
+                nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
+        List<NodeConfig> completeNodes = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            completeNodes.add(
+                    node.ports().containsKey(Service.ADMIN) ? node : node.withPort(Service.ADMIN, ++highestPort));
+        }
+        return completeNodes;
     }
 
     private static void requireUnique(TomlSection section, String key, String value, Map<String, Integer> lineNumbers) {

@@ -19,5 +19,7 @@ public enum Service {
     /** On a relay: subscribers that use JSON. */
     WEBSOCKET,
     /** On every node: status. */
-    HTTP
+    HTTP,
+    /** On every node: operators, and other nodes that read the configuration. */
+    ADMIN
 }

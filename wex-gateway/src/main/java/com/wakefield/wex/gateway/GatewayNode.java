@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -16,7 +17,6 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
-import com.wakefield.wex.transport.Node;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Terminates members' connections and routes their requests to the partitions. A gateway stores nothing durable, so any
  * gateway can resume any session.
  */
-public final class GatewayNode implements Node, Acceptor {
+public final class GatewayNode implements ManagedNode, Acceptor {
     // The frame limit also bounds what one member can have read in one iteration of the event loop.
     private static final ConnectionOptions MEMBER_OPTIONS =
             new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15));

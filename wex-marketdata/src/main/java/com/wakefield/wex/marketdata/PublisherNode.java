@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
@@ -10,7 +11,6 @@ import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.List;
 
@@ -18,7 +18,7 @@ import java.util.List;
  * The root of one partition's market data. It replays the saved journal through its own matcher, so nothing that it or
  * its readers do can delay a replica, and a standby publisher derives exactly the same feeds.
  */
-public final class PublisherNode implements Node {
+public final class PublisherNode implements ManagedNode {
     private final EventLoop loop;
     private final MarketMetrics marketMetrics = new MarketMetrics();
     private final PublisherBooks books;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookPrefetcher;
 import com.wakefield.wex.client.feed.Conflation;
@@ -27,7 +28,6 @@ import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * A node of the fan-out tree. Towards its parents it is an ordinary subscriber, of exactly the symbols that its own
  * subscribers have requested. It keeps no durable state.
  */
-public final class RelayNode implements Node {
+public final class RelayNode implements ManagedNode {
     private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
 
     /**

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -13,13 +14,12 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
 import java.util.List;
 
 /**
  * One replica of a partition: it sequences gateways' inputs when primary, matches saved inputs, and serves the results.
  */
-public final class ReplicaNode implements Node {
+public final class ReplicaNode implements ManagedNode {
     private final ClusterConfig config;
     private final int partition;
     private final Replica<PartitionState> replica;

@@ -2,6 +2,7 @@ package com.wakefield.wex.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
@@ -90,7 +91,9 @@ public final class NodeServer {
         if (config.settings().warmUp() && spinNs > 0) {
             LOG.info("warmed up with {} reports", OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
-        Node node = createNode(loop, new FileSystemDisk(dataDirectory), config);
+        ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config);
+        AdminService admin = new AdminService(directory, nodeConfig);
+        node.registerOperations(admin.createRegistry(loop));
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         System.gc();
@@ -101,7 +104,7 @@ public final class NodeServer {
         loop.runUntil(() -> stopRequested, spinNs);
         drainNode(loop, node, spinNs);
 
-        CloseHelper.closeAll(loop, node, healthServer, affinity, dataLock, pidFile);
+        CloseHelper.closeAll(admin, loop, node, healthServer, affinity, dataLock, pidFile);
         LOG.info("stopped {}", name);
     }
 
@@ -114,7 +117,7 @@ public final class NodeServer {
         }
     }
 
-    private Node createNode(EventLoop loop, Disk disk, ClusterConfig config) {
+    private ManagedNode createNode(EventLoop loop, Disk disk, ClusterConfig config) {
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, config, nodeConfig);
             case GATEWAY -> new GatewayNode(loop, config, nodeConfig);

@@ -90,8 +90,8 @@ public final class NodeCommand implements Callable<Integer> {
         Path root = dataRoot == null ? file.dataRoot() : dataRoot.toAbsolutePath();
         return new ClusterDirectory(
                 directoryOption.getPath(),
-                new ClusterFile(file.tradingDay(), root, file.archiveRoot(), file.settings(), file.nodes(),
-                        file.tls()));
+                new ClusterFile(
+                        file.tradingDay(), root, file.archiveRoot(), file.settings(), file.nodes(), file.tls()));
     }
 
     /** Runs until a signal, or fails once every node has exited: one node's failure must not stop its neighbours. */

@@ -1,0 +1,16 @@
+package com.wakefield.wex.admin;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.transport.Node;
+
+/** A node that operators control while it runs. Its methods and its handlers run on the node's event loop. */
+public interface ManagedNode extends Node {
+    /** Called once, before the event loop starts. */
+    default void registerOperations(OperationRegistry registry) {}
+
+    /**
+     * Applies changed accounts, listings, members or nodes. {@code config} is validated and stored, and may skip
+     * revisions. It has the trading day and the partition count that the node was created with.
+     */
+    default void onConfigChange(ClusterConfig config) {}
+}

@@ -1,0 +1,88 @@
+package com.wakefield.wex.cli.admin;
+
+import com.wakefield.wex.admin.AdminConnection;
+import com.wakefield.wex.admin.Operation;
+import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.admin.Replies;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends an operator's requests to nodes and blocks until they answer. Each request has its own connection. */
+public final class AdminClient implements AutoCloseable {
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final ClusterDirectory directory;
+    private final Credentials operator;
+    private final Duration timeout;
+
+    public AdminClient(ClusterDirectory directory, Credentials operator, Duration timeout) {
+        this.directory = directory;
+        this.operator = operator;
+        this.timeout = timeout;
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    public Duration getTimeout() {
+        return timeout;
+    }
+
+    /** Returns the reply of {@code node}, or throws an {@link OperationException} that names the node and the cause. */
+    public <Q extends Record, R extends Record> R callNode(NodeConfig node, Operation<Q, R> operation, Q request) {
+        NodeReplies<R> result = callNodes(List.of(node), operation, request);
+        R reply = result.replies().get(node);
+        if (reply == null) {
+            throw new OperationException(result.describeFailures());
+        }
+        return reply;
+    }
+
+    /** Sends {@code request} to all of {@code nodes} at once, so that unresponsive ones cost one timeout together. */
+    public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
+            List<NodeConfig> nodes, Operation<Q, R> operation, Q request) {
+        List<AdminConnection> connections = new ArrayList<>();
+        Map<NodeConfig, CompletableFuture<R>> futures = new LinkedHashMap<>();
+        for (NodeConfig node : nodes) {
+            AdminConnection connection = new AdminConnection(loop, node.getEndpoint(Service.ADMIN), operator);
+            connections.add(connection);
+            futures.put(node, connection.sendRequest(operation, request));
+        }
+        long deadlineNs = loop.getClock().getMonotonicNs() + timeout.toNanos();
+        loop.runUntil(
+                () -> loop.getNowNs() > deadlineNs || futures.values().stream().allMatch(CompletableFuture::isDone), 0);
+        NodeReplies<R> result = collectReplies(futures);
+        connections.forEach(AdminConnection::close);
+        return result;
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private <R> NodeReplies<R> collectReplies(Map<NodeConfig, CompletableFuture<R>> futures) {
+        Map<NodeConfig, R> replies = new LinkedHashMap<>();
+        Map<NodeConfig, String> failures = new LinkedHashMap<>();
+        futures.forEach((node, future) -> {
+            if (!future.isDone()) {
+                failures.put(node, "no reply within " + timeout.toSeconds() + " s");
+            } else if (future.isCompletedExceptionally()) {
+                failures.put(node, Replies.describeFailure(future));
+            } else {
+                replies.put(node, future.join());
+            }
+        });
+        return new NodeReplies<>(replies, failures);
+    }
+}
