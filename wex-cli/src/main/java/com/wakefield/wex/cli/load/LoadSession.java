@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.load;
 
+import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
@@ -25,7 +26,7 @@ final class LoadSession implements SessionListener {
     private final Account account;
     private final boolean measured;
     private final EventLoop loop;
-    private final HistoryRecorder history;
+    private final HistoryWriter history;
     private final RequestMeter meter;
     private final SessionClient trading;
     private final PendingRequests pending;
@@ -38,7 +39,7 @@ final class LoadSession implements SessionListener {
     private int unansweredCount;
 
     LoadSession(
-            int index, SessionPlan plan, int tradingDay, EventLoop loop, HistoryRecorder history, RequestMeter meter) {
+            int index, SessionPlan plan, int tradingDay, EventLoop loop, HistoryWriter history, RequestMeter meter) {
         this.index = index;
         this.account = plan.account();
         this.measured = plan.measured();

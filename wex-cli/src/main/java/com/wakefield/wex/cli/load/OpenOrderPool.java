@@ -2,7 +2,6 @@ package com.wakefield.wex.cli.load;
 
 import java.util.SplittableRandom;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 
 /**
  * The orders that one session believes to be open, from which cancels and replaces take a uniformly random target.
@@ -20,12 +19,7 @@ final class OpenOrderPool {
     private static final int MAX_BATCH_SIZE = 16;
 
     private final LongArrayList orders;
-    private final LongHashSet closedOrderIds;
-
-    /**
-     * Counts the marks by the low bits of their IDs. It is an eighth of the size of the set, and answers most lookups.
-     */
-    private final byte[] markCounts;
+    private final PagedBitSet closedOrders = new PagedBitSet();
 
     private final long[] drawnOrders = new long[MAX_BATCH_SIZE];
     private final long baseOrderId;
@@ -35,13 +29,10 @@ final class OpenOrderPool {
     OpenOrderPool(int initialCapacity, long baseOrderId) {
         this.baseOrderId = baseOrderId;
         orders = new LongArrayList(initialCapacity, NONE);
-        // Rehashing a large set would stall the sender for milliseconds.
-        closedOrderIds = new LongHashSet(initialCapacity / 8);
-        markCounts = new byte[closedOrderIds.capacity()];
     }
 
     int size() {
-        return orders.size() + drawnCount - closedOrderIds.size();
+        return orders.size() + drawnCount - closedOrders.getCardinality();
     }
 
     void add(long firstOrderId, int bookSide) {
@@ -49,19 +40,14 @@ final class OpenOrderPool {
     }
 
     void markClosed(long firstOrderId) {
-        if (closedOrderIds.add(firstOrderId)) {
-            markCounts[getMarkIndex(firstOrderId)]++;
+        if (firstOrderId > baseOrderId) {
+            closedOrders.setBit(firstOrderId - baseOrderId);
         }
     }
 
     /** Removes the mark of an order that will not be drawn again, and returns whether it had one. */
     boolean removeMark(long firstOrderId) {
-        int index = getMarkIndex(firstOrderId);
-        if (markCounts[index] == 0 || !closedOrderIds.remove(firstOrderId)) {
-            return false;
-        }
-        markCounts[index]--;
-        return true;
+        return firstOrderId > baseOrderId && closedOrders.clearBit(firstOrderId - baseOrderId);
     }
 
     /** Removes and returns the entry of a random order that is not marked as closed, or returns {@link #NONE}. */
@@ -84,10 +70,6 @@ final class OpenOrderPool {
 
     static int getBookSide(long entry) {
         return (int) entry & ((1 << BOOK_SIDE_BITS) - 1);
-    }
-
-    private int getMarkIndex(long firstOrderId) {
-        return (int) firstOrderId & (markCounts.length - 1);
     }
 
     private void drawBatch(SplittableRandom random) {

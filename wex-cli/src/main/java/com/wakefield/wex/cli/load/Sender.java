@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.server.CpuAffinity;
 import com.wakefield.wex.transport.EventLoop;
@@ -29,7 +30,7 @@ final class Sender implements Runnable {
     private final SenderSettings settings;
     private final int partitionCount;
     private final EventLoop loop = new EventLoop(new SystemPlatform());
-    private final HistoryRecorder history;
+    private final HistoryWriter history;
     private final RequestMeter meter;
     private final List<LoadSession> sessions = new ArrayList<>();
     private @Nullable RequestSource source;
@@ -45,7 +46,7 @@ final class Sender implements Runnable {
             ClusterConfig config,
             List<SessionPlan> plans,
             SenderSettings settings,
-            HistoryRecorder history,
+            HistoryWriter history,
             RequestMeter meter) {
         this.settings = settings;
         this.partitionCount = config.getPartitionCount();

@@ -53,9 +53,8 @@ final class SenderGroup implements AutoCloseable {
         for (List<SessionPlan> plans : SessionPlan.splitByCost(sessions, settings.threadCount())) {
             if (!plans.isEmpty()) {
                 String name = "sessions-" + plans.get(0).account().session();
-                HistoryWriter writer = HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs);
+                HistoryWriter history = HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs);
 
-                HistoryRecorder history = new HistoryRecorder(writer, settings.recordsInBackground());
                 Sender sender = new Sender(config, plans, settings, history, statistics.createMeter());
                 senders.add(sender);
                 tasks.add(BackgroundTask.start(name, sender::run));

@@ -9,18 +9,10 @@ import com.wakefield.wex.server.CpuPlan;
 import java.util.List;
 
 /** How the sending threads of this process run. {@link LoadOptions} describes each value. */
-record SenderSettings(
-        int threadCount,
-        boolean spin,
-        boolean recordsInBackground,
-        int writeIntervalUs,
-        int timeoutSeconds,
-        CpuPlan cpuPlan) {
+record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int timeoutSeconds, CpuPlan cpuPlan) {
+
     /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
     static final int REMOTE_WRITE_INTERVAL_US = 250;
-
-    /** A faster thread gets a second one for its history, if cores are free. */
-    private static final double MAX_INLINE_RECORDING_RATE = 750_000;
 
     private static final double TARGET_THREAD_UTILIZATION = 0.5;
 
@@ -37,12 +29,10 @@ record SenderSettings(
         CpuPlan cpuPlan =
                 isLocal ? CpuPlan.forHost(config.nodes(), config.nodes().get(0).host(), coreCount) : CpuPlan.SHARED;
         boolean spin = requireNonNullElse(options.spin, cpuPlan.dedicatedCpuCount() > 0);
-        double ratePerThread =
-                sessions.stream().mapToDouble(SessionPlan::peakRate).sum() / threadCount;
+
         return new SenderSettings(
                 threadCount,
                 spin,
-                spin && ratePerThread > MAX_INLINE_RECORDING_RATE,
                 requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
                 options.timeoutSeconds,
                 options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
