@@ -3,6 +3,7 @@ package com.wakefield.wex.client;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -69,7 +70,8 @@ final class RetryQueue {
         requests.remove(answer.requestId());
         Repeats repeats = repeatsByOrderId.isEmpty() ? null : repeatsByOrderId.get(answer.orderId());
         if (repeats != null) {
-            repeats.refused |= answer.reportType() == ReportType.BUSY;
+            repeats.refused |= answer.reportType() == ReportType.BUSY
+                    || (answer.reportType() == ReportType.REJECTED && answer.reason() == Reason.RATE_LIMIT);
             if (repeatRequestIds.remove(answer.requestId()) && --repeats.unansweredCount == 0) {
                 repeatsByOrderId.remove(answer.orderId());
             }
@@ -79,7 +81,7 @@ final class RetryQueue {
     /**
      * Appends the unanswered requests to {@code connection}, in their original order.
      *
-     * @return the repeats that were left out, because their order ID got BUSY and must never take effect
+     * @return the repeats that were left out, because a gateway refused their order ID, which must never take effect
      */
     List<RequestDecoder> resend(Connection connection) {
         List<RequestDecoder> unanswered = requests.copyAll();

@@ -70,15 +70,17 @@ public final class MembersFile {
             String row = CSVFormat.DEFAULT.format(
                     rules.member(),
                     rules.maxOrderQuantity(),
-                    BigDecimal.valueOf(rules.maxOrderNotional(), NOTIONAL_SCALE)
-                            .stripTrailingZeros()
-                            .toPlainString(),
+                    formatNotional(rules.maxOrderNotional()),
                     rules.maxOrdersPerSecond(),
                     EnumNames.format(rules.selfTradePrevention()),
                     rules.cancelOnDisconnectMs());
             text.append(row).append('\n');
         }
         return text.toString();
+    }
+
+    public static String formatNotional(long notional) {
+        return BigDecimal.valueOf(notional, NOTIONAL_SCALE).stripTrailingZeros().toPlainString();
     }
 
     /** Converts dollars to units of $0.0001, or throws an {@link IllegalArgumentException}. */

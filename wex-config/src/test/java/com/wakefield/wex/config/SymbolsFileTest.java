@@ -83,6 +83,18 @@ class SymbolsFileTest {
         assertThat(SymbolsFile.read(file)).isEqualTo(Listings.generate(Listings.DEFAULT_COUNT));
     }
 
+    @Test
+    void shouldReadAndWriteCollarsInPercent() throws IOException {
+        List<Listing> listings = readText("symbol,reference_price,collar_percent\nAAA,1,7.5%\nBBB,1,\nCCC,1,100\n");
+        SymbolsFile.write(directory.resolve("copy.csv"), listings);
+
+        assertThat(SymbolsFile.read(directory.resolve("copy.csv")))
+                .extracting(Listing::collarBasisPoints)
+                .containsExactly(750, 0, 10_000);
+        assertThatThrownBy(() -> readText("symbol,reference_price,collar_percent\nAAA,1,100.01\n"))
+                .hasMessageContaining("must be from 0 to 100");
+    }
+
     private List<Listing> readText(String text) throws IOException {
         return SymbolsFile.read(Files.writeString(directory.resolve("symbols.csv"), text));
     }

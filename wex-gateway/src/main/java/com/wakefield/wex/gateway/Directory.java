@@ -20,12 +20,14 @@ final class Directory {
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(UNKNOWN_SYMBOL);
     private final Map<String, Account> accountsByUsername = new HashMap<>();
     private final Map<String, List<Integer>> tradingSessionsByMember = new HashMap<>();
+    private final Map<String, MemberPolicy> policiesByMember = new HashMap<>();
 
     Directory(ClusterConfig config) {
         tradingDay = config.tradingDay();
         for (Listing listing : config.listings()) {
             partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
         }
+        config.getMemberRules().forEach((member, rules) -> getPolicy(member).setRules(rules));
         for (Account account : config.accounts()) {
             if (account.protocol() == AccessProtocol.NATIVE || account.protocol() == AccessProtocol.DROP_COPY) {
                 accountsByUsername.put(account.credentials().username(), account);
@@ -50,6 +52,10 @@ final class Directory {
     @Nullable
     Account findAccount(String username) {
         return accountsByUsername.get(username);
+    }
+
+    MemberPolicy getPolicy(String member) {
+        return policiesByMember.computeIfAbsent(member, unused -> new MemberPolicy());
     }
 
     /** Returns the sessions whose reports {@code account} receives. */

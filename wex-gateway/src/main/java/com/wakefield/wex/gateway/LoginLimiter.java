@@ -2,7 +2,6 @@ package com.wakefield.wex.gateway;
 
 import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.Connection;
@@ -17,14 +16,12 @@ final class LoginLimiter {
     static final int BURST_LOGIN_COUNT = 100;
     static final int LOGINS_PER_SECOND = 10;
 
-    private static final long LOGIN_INTERVAL_NS = SECONDS.toNanos(1) / LOGINS_PER_SECOND;
     private static final long INITIAL_MAX_LOGIN_NUMBER = 2_000_000_000;
     private static final long LOGIN_NUMBERS_PER_SECOND = 100;
 
     private final EventLoop loop;
     private final long dayStartEpochSecond;
-    // A token bucket per session, stored as the time at which it is full again.
-    private final Map<Integer, Long> bucketFullNsBySession = new HashMap<>();
+    private final Map<Integer, TokenBucket> bucketsBySession = new HashMap<>();
 
     LoginLimiter(EventLoop loop, int tradingDay) {
         this.loop = loop;
@@ -57,12 +54,8 @@ final class LoginLimiter {
     }
 
     private boolean tryTakeToken(int session) {
-        long nowNs = loop.getNowNs();
-        long bucketFullNs = Math.max(nowNs, bucketFullNsBySession.getOrDefault(session, nowNs)) + LOGIN_INTERVAL_NS;
-        if (bucketFullNs - nowNs > BURST_LOGIN_COUNT * LOGIN_INTERVAL_NS) {
-            return false;
-        }
-        bucketFullNsBySession.put(session, bucketFullNs);
-        return true;
+        return bucketsBySession
+                .computeIfAbsent(session, unused -> new TokenBucket(LOGINS_PER_SECOND, BURST_LOGIN_COUNT))
+                .tryTakeToken(loop.getNowNs());
     }
 }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -104,7 +105,7 @@ final class MemberConnection implements ConnectionHandler {
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
             login.getRequestRouter().route(frame.decode(requestDecoder).request());
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
-            onLogin(frame.decode(new LoginDecoder()));
+            onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
             throw frame.createUnexpectedTypeException();
         } else if (!resumePositions.add(frame.decode(new ResumeStreamDecoder()))) {
@@ -121,7 +122,11 @@ final class MemberConnection implements ConnectionHandler {
         closeLogin();
     }
 
-    private void onLogin(LoginDecoder request) {
+    private void onLogin(Frame frame) {
+        LoginDecoder request = frame.decode(new LoginDecoder());
+        int gracePeriodMs = directory
+                .getPolicy(account.member())
+                .resolveGracePeriodMs(CancelOnDisconnect.decodeGracePeriodMs(frame, request));
         if (request.loginNumber() < 1) {
             throw new ProtocolException("loginNumber " + request.loginNumber() + " is not positive");
         }
@@ -131,7 +136,7 @@ final class MemberConnection implements ConnectionHandler {
         if (request.tradingDay() != directory.getTradingDay()) {
             reject(LoginRejectReason.WRONG_TRADING_DAY, 0);
         } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
-            login = new MemberLogin(loop, directory, partitions, this, request);
+            login = new MemberLogin(loop, directory, partitions, this, request, gracePeriodMs);
         }
     }
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
-import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -52,7 +52,8 @@ final class MemberLogin {
             Directory directory,
             List<PartitionClient> partitions,
             MemberConnection member,
-            LoginDecoder login) {
+            LoginDecoder login,
+            int gracePeriodMs) {
         this.loop = loop;
         this.member = member;
         this.account = member.getAccount();
@@ -62,15 +63,18 @@ final class MemberLogin {
         this.startsAtLogin = login.replayStart() == ReplayStart.LOGIN;
         this.output = new MemberOutput(loop, member.getConnection(), account.session(), this::resumeStreams);
         this.routes = new SessionRoute[partitions.size()];
-        this.requestRouter = new RequestRouter(directory, account, loginNumber, output, routes);
+        this.requestRouter = new RequestRouter(loop, directory, account, loginNumber, output, routes);
         this.acceptDeadlineNs = loop.getNowNs() + CONFIRMATION_TIMEOUT_NS;
         this.acceptTimer = loop.createTimer(this::acceptIfConfirmed);
         acceptTimer.scheduleRepeating(ACCEPT_POLL_INTERVAL_NS);
 
         LoginInputEncoder encoder = new LoginInputEncoder();
-        UnsafeBuffer loginInput = Frame.allocate(encoder);
+        UnsafeBuffer loginInput = CancelOnDisconnect.allocateLogin(encoder, gracePeriodMs);
         encoder.session(account.session()).loginNumber(loginNumber).loginToken(loginToken);
         for (PartitionClient partition : partitions) {
+            if (gracePeriodMs != CancelOnDisconnect.OFF) {
+                partition.setLoginConnected(loginToken, true);
+            }
             routes[partition.getIndex()] = new SessionRoute(loop, partition, output, loginInput);
             addStream(partition, account.session(), (stream, status) -> onOwnStatus(partition, stream, status));
         }
@@ -97,6 +101,7 @@ final class MemberLogin {
     void close() {
         acceptTimer.cancel();
         Arrays.stream(routes).forEach(SessionRoute::close);
+        partitions.forEach(partition -> partition.setLoginConnected(loginToken, false));
         streams.forEach(routed -> routed.router().removeStream(routed.stream()));
         streams.clear();
     }

@@ -7,8 +7,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
+import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.Connection;
@@ -17,7 +19,9 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,7 @@ final class PartitionClient {
     private final InputWindow window;
     private final ReportRouter reportRouter = new ReportRouter();
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
+    private final Set<Long> connectedLoginTokens = new LinkedHashSet<>();
     private final Timer expiryTimer;
     private final List<ReplicaLink> replicas;
     private final ReportSourceSelector sourceSelector;
@@ -128,6 +133,13 @@ final class PartitionClient {
         }
     }
 
+    /** Tells this and every later primary whether a login with cancel on disconnect is connected. */
+    void setLoginConnected(long loginToken, boolean connected) {
+        if (connected ? connectedLoginTokens.add(loginToken) : connectedLoginTokens.remove(loginToken)) {
+            sendLoginPresence(loginToken, connected);
+        }
+    }
+
     void sendOpenLink(Connection connection, long primaryEpoch) {
         connection
                 .append(new OpenLinkEncoder())
@@ -168,6 +180,7 @@ final class PartitionClient {
         if (primary != null && (primary != previousPrimary || epoch != previousEpoch)) {
             sendOpenLink(primary.getConnection(), epoch);
             window.resendAll(primary.getConnection());
+            connectedLoginTokens.forEach(loginToken -> sendLoginPresence(loginToken, true));
             forwardHeldInputs();
             primary.getConnection().flush();
             LOG.info("the primary of partition {} is {} in epoch {}", index, primary, epoch);
@@ -182,6 +195,15 @@ final class PartitionClient {
         if (replicas.stream().noneMatch(replica -> replica.getConnection().isOpen())) {
             LOG.warn("no replica of partition {} is reachable; disconnecting the members", index);
             reportRouter.disconnectMembers("this gateway cannot reach partition " + index);
+        }
+    }
+
+    private void sendLoginPresence(long loginToken, boolean connected) {
+        if (primary != null) {
+            primary.getConnection()
+                    .append(new LoginPresenceEncoder())
+                    .loginToken(loginToken)
+                    .connected(Booleans.encode(connected));
         }
     }
 

@@ -10,11 +10,14 @@ import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.transport.EventLoop;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Turns one login's requests into journal inputs, and passes each to the route of its symbol's partition. */
 final class RequestRouter {
+    private final EventLoop loop;
     private final Directory directory;
+    private final MemberPolicy policy;
     private final MemberOutput output;
     private final SessionRoute[] routes;
     private final boolean readOnly;
@@ -22,8 +25,16 @@ final class RequestRouter {
     private final UnsafeBuffer input = Frame.allocate(inputEncoder);
     private long highestOrderId;
 
-    RequestRouter(Directory directory, Account account, int loginNumber, MemberOutput output, SessionRoute[] routes) {
+    RequestRouter(
+            EventLoop loop,
+            Directory directory,
+            Account account,
+            int loginNumber,
+            MemberOutput output,
+            SessionRoute[] routes) {
+        this.loop = loop;
         this.directory = directory;
+        this.policy = directory.getPolicy(account.member());
         this.output = output;
         this.routes = routes;
         this.readOnly = account.protocol() != AccessProtocol.NATIVE;
@@ -47,7 +58,11 @@ final class RequestRouter {
                 inputEncoder.knownDuplicate(Booleans.encode(knownDuplicate)).request());
         int partition = directory.findPartition(request.symbol());
         if (partition != Directory.UNKNOWN_SYMBOL) {
-            routes[partition].submit(input);
+            if (Requests.isCancel(request.action()) || policy.admitOrder(loop.getNowNs())) {
+                routes[partition].submit(input);
+            } else {
+                routes[partition].refuseOrder(request, knownDuplicate, ReportType.REJECTED, Reason.RATE_LIMIT);
+            }
         } else if (Requests.isForAllPartitions(request)) {
             for (SessionRoute route : routes) {
                 route.submit(input);

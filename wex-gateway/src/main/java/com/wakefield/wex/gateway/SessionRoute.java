@@ -68,6 +68,15 @@ final class SessionRoute {
         }
     }
 
+    /**
+     * Answers an enter or replace that is not forwarded. BUSY and REJECTED promise that no copy of the ID took effect.
+     * That is known only for a new ID above the mark of this login; any other gets UNAVAILABLE.
+     */
+    void refuseOrder(RequestDecoder request, boolean knownDuplicate, ReportType type, Reason reason) {
+        boolean isUnusedId = confirmed && request.orderId() > mark && !knownDuplicate;
+        output.refuse(request, partition.getIndex(), isUnusedId ? type : ReportType.UNAVAILABLE, reason);
+    }
+
     /** Forwards up to {@code maxCount} held inputs while the partition has credit, and returns how many. */
     int forwardHeldInputs(int maxCount) {
         if (closed) {
@@ -116,12 +125,8 @@ final class SessionRoute {
         }
     }
 
-    // BUSY promises that no copy of the ID took effect. That is known only for a new ID above the mark of this login.
     private void refuseExpiredOrder(OrderInputDecoder input) {
-        RequestDecoder request = input.request();
-        boolean isUnusedId = confirmed && request.orderId() > mark && !Booleans.decode(input.knownDuplicate());
         partition.countBusyReply();
-        output.refuse(
-                request, partition.getIndex(), isUnusedId ? ReportType.BUSY : ReportType.UNAVAILABLE, Reason.NONE);
+        refuseOrder(input.request(), Booleans.decode(input.knownDuplicate()), ReportType.BUSY, Reason.NONE);
     }
 }

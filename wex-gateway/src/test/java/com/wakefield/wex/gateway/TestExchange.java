@@ -5,11 +5,13 @@ import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -45,11 +47,11 @@ final class TestExchange implements AutoCloseable {
     private final Map<NodeConfig, Node> nodes = new HashMap<>();
     private final long maxGatewayBufferedBytes;
 
-    TestExchange() {
-        this(2, ClusterSettings.DEFAULTS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
+    TestExchange(MemberRules... members) {
+        this(2, ClusterSettings.DEFAULTS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES, members);
     }
 
-    TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes) {
+    TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes, MemberRules... members) {
         this.maxGatewayBufferedBytes = maxGatewayBufferedBytes;
         List<String> hosts =
                 IntStream.range(0, 8).mapToObj(index -> "host-" + index).toList();
@@ -59,7 +61,9 @@ final class TestExchange implements AutoCloseable {
                 NodePlanner.planNodes(new NodeCounts(2, 2, 1, List.of()), hosts, 9000),
                 List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
                 Accounts.generate(sessionCount, simulation.getRandom()),
-                "secret");
+                "secret",
+                TlsSettings.NONE,
+                List.of(members));
         config.getNodes(NodeKind.REPLICA).forEach(this::start);
         config.getNodes(NodeKind.GATEWAY).forEach(this::start);
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));

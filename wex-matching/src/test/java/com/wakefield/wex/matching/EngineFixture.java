@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -94,6 +95,10 @@ abstract class EngineFixture {
         return collectReports(() -> inputs.sendRequest(session, action, symbol, fields));
     }
 
+    List<String> sendInput(DirectBuffer input) {
+        return collectReports(() -> inputs.send(input));
+    }
+
     List<String> getLevels(Side side) {
         List<String> levels = new ArrayList<>();
         engine.findBook(ACME)
@@ -127,6 +132,12 @@ abstract class EngineFixture {
     }
 
     private final class BookChangeRecorder implements BookListener {
+        @Override
+        public void onStatusChanged(OrderBook book) {
+            bookChanges.add(
+                    Symbols.decode(book.getSymbol()) + " " + book.getStatus() + " at " + book.getSymbolSequence());
+        }
+
         @Override
         public void onOrderAdded(OrderBook book, long exchangeOrderId, Side side, int price, int quantity) {
             bookChanges.add("added " + exchangeOrderId + " " + side + " " + describeTerms(quantity, price));

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -39,12 +40,14 @@ final class InputReceiver {
     }
 
     void onLoginInput(Frame input) {
-        append(input, input.decode(loginDecoder).session(), input.getPayloadLength(loginDecoder));
+        int session = input.decode(loginDecoder).session();
+        boolean hasGracePeriod = CancelOnDisconnect.decodeGracePeriodMs(input, loginDecoder) != CancelOnDisconnect.OFF;
+        append(input, session, input.getPayloadLength(loginDecoder) - (hasGracePeriod ? Integer.BYTES : 0));
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.
-    private void append(Frame input, int session, int payloadLength) {
-        if (session < 1 || session > MarketRules.MAX_SESSION || payloadLength != 0) {
+    private void append(Frame input, int session, int excessLength) {
+        if (session < 1 || session > MarketRules.MAX_SESSION || excessLength != 0) {
             throw new ProtocolException("malformed input of session " + session + " with length " + input.getLength());
         }
         long linkSequence = nextLinkSequence++;

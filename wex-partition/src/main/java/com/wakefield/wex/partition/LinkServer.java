@@ -3,6 +3,7 @@ package com.wakefield.wex.partition;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
@@ -27,6 +28,7 @@ final class LinkServer implements Acceptor {
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
     private final ReportSubscriptions subscriptions;
+    private final DisconnectMonitor disconnectMonitor;
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
     private final List<JournalStream> journalStreams = new ArrayList<>();
@@ -40,6 +42,7 @@ final class LinkServer implements Acceptor {
         this.partition = partition;
         this.replica = replica;
         this.sequencer = sequencer;
+        this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
     }
 
@@ -53,6 +56,7 @@ final class LinkServer implements Acceptor {
         if (replica.getServingRole() == ReplicaRole.RECOVERING) {
             gatewayLinks.forEach(GatewayLink::unsubscribeAll);
         }
+        disconnectMonitor.onServingRoleChange();
         connections.forEach(this::sendStatus);
     }
 
@@ -104,7 +108,9 @@ final class LinkServer implements Acceptor {
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            if (gatewayLink != null) {
+            if (frame.getType() == LoginPresenceDecoder.TEMPLATE_ID && gatewayLink != null) {
+                disconnectMonitor.onLoginPresence(connection, frame.decode(new LoginPresenceDecoder()));
+            } else if (gatewayLink != null) {
                 gatewayLink.onFrame(frame);
             } else if (journalStream == null && frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
@@ -123,6 +129,7 @@ final class LinkServer implements Acceptor {
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
             connections.remove(connection);
+            disconnectMonitor.onLinkClose(connection);
             journalStreams.remove(journalStream);
             if (gatewayLink != null) {
                 gatewayLink.unsubscribeAll();

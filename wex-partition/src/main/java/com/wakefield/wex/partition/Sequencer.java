@@ -3,13 +3,13 @@ package com.wakefield.wex.partition;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.replication.Replica;
 import org.agrona.DirectBuffer;
@@ -72,15 +72,19 @@ final class Sequencer {
                     .partition(partition);
             appendOwnInput(input);
         }
-        ListSymbolInputEncoder listSymbol = new ListSymbolInputEncoder();
-        UnsafeBuffer input = Frame.allocate(listSymbol);
         for (Listing listing : config.listings()) {
             long symbol = Symbols.encode(listing.symbol());
             if (listing.partition() == partition && engine.findBook(symbol) == null) {
-                listSymbol.symbol(symbol).referencePrice(listing.referencePrice());
-                appendOwnInput(input);
+                appendOwnInput(
+                        ControlInputs.encodeSymbolRules(symbol, listing.referencePrice(), listing.collarBasisPoints()));
             }
         }
+        // Rules that the journal has are kept: an operator's command may be newer than this node's files.
+        config.getSessionRules().forEach((session, rules) -> {
+            if (engine.findSessionRules(session) == null) {
+                appendOwnInput(ControlInputs.encodeSessionRules(session, rules));
+            }
+        });
     }
 
     /** Returns the progress of a link. It is valid in the current epoch. */
@@ -121,7 +125,8 @@ final class Sequencer {
         }
     }
 
-    private void appendOwnInput(DirectBuffer input) {
+    /** Journals an input that comes from no gateway. The replica must be able to append. */
+    void appendOwnInput(DirectBuffer input) {
         reserve(input.capacity());
         replica.appendInput(input, 0, input.capacity());
     }

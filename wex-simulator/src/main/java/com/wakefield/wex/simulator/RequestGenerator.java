@@ -1,6 +1,7 @@
 package com.wakefield.wex.simulator;
 
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -61,8 +62,10 @@ final class RequestGenerator {
     RequestDecoder drawRequest() {
         int percentile = enteredOrders.isEmpty() ? 0 : random.nextInt(100);
         long symbol = Choices.pick(random, symbols);
-        if (percentile < 50) {
+        if (percentile < 42) {
             return drawLimitOrder(symbol, random.nextInt(-12, 3), TimeInForce.DAY);
+        } else if (percentile < 50) {
+            return drawOrderWithFlags(symbol);
         } else if (percentile < 70) {
             return createCancel(drawRecentOrder(), random.nextInt(3) == 0 ? drawQuantity() : 0);
         } else if (percentile < 82) {
@@ -92,6 +95,15 @@ final class RequestGenerator {
         Side side = drawSide();
         int price = MID_PRICE + TICK * (side == Side.BUY ? ticksThroughMid : -ticksThroughMid);
         return createLimitOrder(symbol, side, drawQuantity(), price, timeInForce);
+    }
+
+    private RequestDecoder drawOrderWithFlags(long symbol) {
+        return finishRequest(startRequest(Action.ENTER, symbol)
+                .side(drawSide())
+                .quantity(drawQuantity())
+                .price(MID_PRICE + TICK * random.nextInt(-5, 6))
+                .timeInForce(random.nextInt(4) == 0 ? TimeInForce.FOK : TimeInForce.DAY)
+                .flags((short) random.nextInt(1, OrderFlags.ALL + 1)));
     }
 
     private RequestDecoder drawReplace(RequestDecoder order) {

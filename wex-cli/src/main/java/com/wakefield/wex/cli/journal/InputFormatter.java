@@ -3,16 +3,13 @@ package com.wakefield.wex.cli.journal;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
-import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
-import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +32,15 @@ final class InputFormatter {
                         .filter(order -> matchesSession(order.session())
                                 && matchesSymbol(order.request().symbol()))
                         .map(InputFormatter::formatOrder);
-            case LoginInputDecoder.TEMPLATE_ID ->
-                Optional.of(input.decode(new LoginInputDecoder()))
-                        .filter(login -> matchesSession(login.session()) && symbol == Symbols.ALL)
-                        .map(login -> "login session=" + login.session() + " login_number=" + login.loginNumber());
-            case ListSymbolInputDecoder.TEMPLATE_ID ->
-                Optional.of(input.decode(new ListSymbolInputDecoder()))
-                        .filter(listing -> session == null && matchesSymbol(listing.symbol()))
-                        .map(listing -> "list-symbol symbol=" + Symbols.decode(listing.symbol()) + " reference_price="
-                                + Prices.format(listing.referencePrice()));
             default ->
-                session == null && symbol == Symbols.ALL ? Optional.of(formatControlInput(input)) : Optional.empty();
+                Optional.of(ControlInputText.describeInput(input))
+                        .filter(this::matchesFilter)
+                        .map(ControlInputText::text);
         };
+    }
+
+    private boolean matchesFilter(ControlInputText input) {
+        return matchesSession(input.session()) && (symbol == Symbols.ALL || symbol == input.symbol());
     }
 
     private boolean matchesSession(int inputSession) {
@@ -57,35 +51,24 @@ final class InputFormatter {
         return symbol == Symbols.ALL || inputSymbol == Symbols.ALL || symbol == inputSymbol;
     }
 
-    private static String formatControlInput(Frame input) {
-        return switch (input.getType()) {
-            case StartDayInputDecoder.TEMPLATE_ID -> {
-                StartDayInputDecoder day = input.decode(new StartDayInputDecoder());
-                yield "start-day trading_day=" + day.tradingDay() + " partition=" + day.partition() + " rules_version="
-                        + day.rulesVersion() + " max_open_orders_per_session=" + day.maxOpenOrdersPerSession();
-            }
-            case LinkProgressInputDecoder.TEMPLATE_ID -> {
-                LinkProgressInputDecoder progress = input.decode(new LinkProgressInputDecoder());
-                yield "link-progress link_id=" + progress.linkId() + " link_sequence=" + progress.linkSequence();
-            }
-            case ContinueInputDecoder.TEMPLATE_ID -> "continue-mass-cancel";
-            default -> "unknown type=" + input.getType() + " length=" + input.getLength();
-        };
-    }
-
     private static String formatOrder(OrderInputDecoder order) {
         RequestDecoder request = order.request();
         StringBuilder text = new StringBuilder(EnumNames.format(request.action()))
                 .append(" session=")
                 .append(order.session())
                 .append(" symbol=")
-                .append(request.symbol() == Symbols.ALL ? "*" : Symbols.decode(request.symbol()));
+                .append(ControlInputText.formatSymbol(request.symbol()));
         appendUnlessZero(text, "order_id", request.orderId());
         appendUnlessZero(text, "first_order_id", request.firstOrderId());
         if (request.action() == Action.ENTER) {
             text.append(" side=").append(EnumNames.format(request.side()));
             text.append(" type=").append(EnumNames.format(request.orderType()));
             text.append(" time_in_force=").append(EnumNames.format(request.timeInForce()));
+            text.append(OrderFlags.isPostOnly(request.flags()) ? " post_only=true" : "");
+            SelfTradePrevention prevention = OrderFlags.getSelfTradePrevention(request.flags());
+            if (prevention != SelfTradePrevention.NONE) {
+                text.append(" self_trade_prevention=").append(EnumNames.format(prevention));
+            }
         }
         appendUnlessZero(text, "quantity", request.quantity());
         if (request.price() != 0) {

@@ -32,7 +32,10 @@ final class ReportPrinter {
         printField(isBookEvent, "leaves_quantity", report.leavesQuantity());
         printField(isBookEvent, "symbol_sequence", report.symbolSequence());
         printField(report.matchId() != 0, "match_id", report.matchId());
-        printField(report.reportType() == ReportType.MASS_CANCELED, "partition", report.partition());
+        printField(
+                report.reportType() == ReportType.MASS_CANCELED || report.reportType() == ReportType.NOTICE,
+                "partition",
+                report.partition());
         printField(report.reason() != Reason.NONE, "reason", EnumNames.format(report.reason()));
         output.println();
     }

@@ -1,0 +1,110 @@
+package com.wakefield.wex.cli.journal;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.MembersFile;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.AuditInputDecoder;
+import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
+import com.wakefield.wex.protocol.codec.HaltInputDecoder;
+import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
+import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
+import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.RecoveryNoticeInputDecoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+
+/** An input other than an order message as text, with the session and the symbol that it names, or 0. */
+record ControlInputText(int session, long symbol, String text) {
+    static ControlInputText describeInput(Frame input) {
+        return switch (input.getType()) {
+            case LoginInputDecoder.TEMPLATE_ID -> {
+                LoginInputDecoder login = input.decode(new LoginInputDecoder());
+                int gracePeriodMs = CancelOnDisconnect.decodeGracePeriodMs(input, login);
+                String option =
+                        gracePeriodMs == CancelOnDisconnect.OFF ? "" : " cancel_on_disconnect_ms=" + gracePeriodMs;
+                yield describeSessionInput("login", login.session(), " login_number=" + login.loginNumber() + option);
+            }
+            case DisconnectInputDecoder.TEMPLATE_ID -> {
+                DisconnectInputDecoder login = input.decode(new DisconnectInputDecoder());
+                yield describeSessionInput("disconnect", login.session(), " login_number=" + login.loginNumber());
+            }
+            case SessionRulesInputDecoder.TEMPLATE_ID -> {
+                SessionRulesInputDecoder rules = input.decode(new SessionRulesInputDecoder());
+                yield describeSessionInput(
+                        "session-rules",
+                        rules.session(),
+                        " member_id=" + rules.memberId()
+                                + " max_order_quantity=" + rules.maxOrderQuantity()
+                                + " max_order_notional=" + MembersFile.formatNotional(rules.maxOrderNotional())
+                                + " self_trade_prevention=" + EnumNames.format(rules.selfTradePrevention()));
+            }
+            case ListSymbolInputDecoder.TEMPLATE_ID -> {
+                ListSymbolInputDecoder listing = input.decode(new ListSymbolInputDecoder());
+                yield describeListing(listing.symbol(), listing.referencePrice(), 0);
+            }
+            case SymbolRulesInputDecoder.TEMPLATE_ID -> {
+                SymbolRulesInputDecoder listing = input.decode(new SymbolRulesInputDecoder());
+                yield describeListing(listing.symbol(), listing.referencePrice(), listing.collarBasisPoints());
+            }
+            case HaltInputDecoder.TEMPLATE_ID -> {
+                HaltInputDecoder halt = input.decode(new HaltInputDecoder());
+                yield describeSymbolInput(Booleans.decode(halt.halted()) ? "halt" : "resume", halt.symbol(), "");
+            }
+            default -> new ControlInputText(0, Symbols.ALL, formatPartitionInput(input));
+        };
+    }
+
+    static String formatSymbol(long symbol) {
+        return symbol == Symbols.ALL ? "*" : Symbols.decode(symbol);
+    }
+
+    private static ControlInputText describeSessionInput(String name, int session, String fields) {
+        return new ControlInputText(session, Symbols.ALL, name + " session=" + session + fields);
+    }
+
+    private static ControlInputText describeSymbolInput(String name, long symbol, String fields) {
+        return new ControlInputText(0, symbol, name + " symbol=" + formatSymbol(symbol) + fields);
+    }
+
+    private static ControlInputText describeListing(long symbol, int referencePrice, int collarBasisPoints) {
+        String collar = collarBasisPoints == 0 ? "" : " collar_basis_points=" + collarBasisPoints;
+        return describeSymbolInput("list-symbol", symbol, " reference_price=" + Prices.format(referencePrice) + collar);
+    }
+
+    private static String formatPartitionInput(Frame input) {
+        return switch (input.getType()) {
+            case StartDayInputDecoder.TEMPLATE_ID -> {
+                StartDayInputDecoder day = input.decode(new StartDayInputDecoder());
+                yield "start-day trading_day=" + day.tradingDay() + " partition=" + day.partition() + " rules_version="
+                        + day.rulesVersion() + " max_open_orders_per_session=" + day.maxOpenOrdersPerSession();
+            }
+            case LinkProgressInputDecoder.TEMPLATE_ID -> {
+                LinkProgressInputDecoder progress = input.decode(new LinkProgressInputDecoder());
+                yield "link-progress link_id=" + progress.linkId() + " link_sequence=" + progress.linkSequence();
+            }
+            case MarketHoursInputDecoder.TEMPLATE_ID ->
+                Booleans.decode(input.decode(new MarketHoursInputDecoder()).open()) ? "open-market" : "close-market";
+            case KillSwitchInputDecoder.TEMPLATE_ID -> {
+                KillSwitchInputDecoder killSwitch = input.decode(new KillSwitchInputDecoder());
+                yield "kill-switch member_id=" + killSwitch.memberId() + " blocked="
+                        + Booleans.decode(killSwitch.blocked());
+            }
+            case AuditInputDecoder.TEMPLATE_ID -> {
+                AuditInputDecoder audit = input.decode(new AuditInputDecoder());
+                yield "audit command_id=" + audit.commandId() + " operator=" + audit.operatorName() + " command="
+                        + input.getPayloadText(audit);
+            }
+            case RecoveryNoticeInputDecoder.TEMPLATE_ID -> "recovery-notice";
+            case ContinueInputDecoder.TEMPLATE_ID -> "continue-mass-cancel";
+            default -> "unknown type=" + input.getType() + " length=" + input.getLength();
+        };
+    }
+}

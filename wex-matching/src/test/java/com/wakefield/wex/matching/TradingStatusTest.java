@@ -1,0 +1,75 @@
+package com.wakefield.wex.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TradingStatusTest extends EngineFixture {
+    @Test
+    void shouldAcceptOnlyCancelsInAHaltedSymbol() {
+        enterBuy(1, 100, "10.00");
+        sendInput(ControlInputs.encodeHalt(ACME, true));
+
+        assertThat(enterSell(2, 100, "10.00")).containsExactly("REJECTED #2 HALTED");
+        assertThat(replaceBuy(1, 3, 100, "10.01")).containsExactly("REJECTED #3 HALTED");
+        assertThat(cancelBuy(1, 60)).containsExactly("CANCELED #1 40@10.00 leaves=60");
+        assertThat(enterOrder(BOLT, Side.BUY, 4, 1, "1.00", TimeInForce.DAY))
+                .containsExactly("ACCEPTED #4 1@1.00 leaves=1");
+
+        sendInput(ControlInputs.encodeHalt(ACME, false));
+        assertThat(enterSell(5, 60, "10.00")).endsWith("FILLED #5 60@10.00 leaves=0");
+    }
+
+    @Test
+    void shouldKeepASymbolHaltedWhenTheMarketResumesAndPublishOnlyChanges() {
+        sendInput(ControlInputs.encodeHalt(ACME, true));
+        sendInput(ControlInputs.encodeHalt(Symbols.ALL, true));
+        sendInput(ControlInputs.encodeHalt(Symbols.ALL, true));
+        sendInput(ControlInputs.encodeHalt(Symbols.ALL, false));
+
+        assertThat(bookChanges).containsExactly("ACME HALTED at 1", "BOLT HALTED at 1", "BOLT OPEN at 2");
+    }
+
+    @Test
+    void shouldExpireAllOrdersInBoundedStepsAtTheClose() {
+        IntStream.rangeClosed(1, 257).forEach(orderId -> enterBuy(orderId, 100, "10.00"));
+        enterSell(1, 100, "11.00");
+
+        assertThat(sendInput(ControlInputs.encodeMarketHours(false))).hasSize(256);
+        assertThat(sendInput(ControlInputs.encodeMarketHours(false))).isEmpty();
+        assertThat(enterSell(2, 100, "10.00")).containsExactly("REJECTED #2 MARKET_CLOSED");
+        assertThat(continueMassCancel())
+                .containsExactly(
+                        "CANCELED #257 100@10.00 leaves=0 MARKET_CLOSED", "MASS_CANCELED #0 count=257 MARKET_CLOSED");
+        assertThat(continueMassCancel()).endsWith("MASS_CANCELED #0 count=1 MARKET_CLOSED");
+        assertThat(engine.getRestingOrderCount()).isZero();
+    }
+
+    @Test
+    void shouldNotOpenAClosedMarketByResumingOrListing() {
+        long newSymbol = Symbols.encode("NEW");
+        sendInput(ControlInputs.encodeMarketHours(false));
+        sendInput(ControlInputs.encodeHalt(Symbols.ALL, false));
+        inputs.listSymbol(newSymbol);
+
+        assertThat(engine.getBooks()).extracting(OrderBook::getStatus).containsOnly(MarketStatus.CLOSED);
+    }
+
+    @Test
+    void shouldKeepCommandIdsInASnapshot() throws IOException {
+        sendInput(ControlInputs.encodeAudit(7, "operator", "halt ACME"));
+
+        try (MatchingEngine restored = new MatchingEngine(report -> {})) {
+            Snapshots.read(restored, Snapshots.write(engine));
+            assertThat(restored.hasCommand(7)).isTrue();
+            assertThat(restored.hasCommand(8)).isFalse();
+        }
+    }
+}

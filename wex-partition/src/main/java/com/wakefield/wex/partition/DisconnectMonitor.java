@@ -1,0 +1,114 @@
+package com.wakefield.wex.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Journals a {@code DisconnectInput} once a login with cancel on disconnect has been disconnected for its grace period.
+ *
+ * <p>The primary decides, because the gateway may have failed together with the member. A login is connected while a
+ * gateway says so on an open link. A new primary starts every grace period anew, so a failover cancels nothing.
+ */
+final class DisconnectMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(DisconnectMonitor.class);
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(25);
+
+    /** Each input may cancel a whole step of orders, so those of a failed gateway's sessions are this far apart. */
+    private static final long CANCEL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final Replica<PartitionState> replica;
+    private final Sequencer sequencer;
+    private final Timer pollTimer;
+    private final Long2ObjectHashMap<Connection> linksByLoginToken = new Long2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Disconnection> disconnectionsBySession = new Int2ObjectHashMap<>();
+
+    /** {@code canceledOrderId} is the mark at the last cancel. Orders that were in flight can raise the mark later. */
+    private record Disconnection(long loginToken, long deadlineNs, long canceledOrderId) {}
+
+    DisconnectMonitor(EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer) {
+        this.loop = loop;
+        this.replica = replica;
+        this.sequencer = sequencer;
+        this.pollTimer = loop.createTimer(this::pollSessions);
+    }
+
+    /** Call this before the gateways learn the new role. They then tell a primary about their logins again. */
+    void onServingRoleChange() {
+        linksByLoginToken.clear();
+        disconnectionsBySession.clear();
+        if (replica.getServingRole() == ReplicaRole.PRIMARY) {
+            pollTimer.schedule(POLL_INTERVAL_NS);
+        } else {
+            pollTimer.cancel();
+        }
+    }
+
+    void onLoginPresence(Connection link, LoginPresenceDecoder presence) {
+        if (Booleans.decode(presence.connected())) {
+            linksByLoginToken.put(presence.loginToken(), link);
+        } else {
+            linksByLoginToken.remove(presence.loginToken());
+        }
+    }
+
+    void onLinkClose(Connection link) {
+        linksByLoginToken.values().removeIf(link::equals);
+    }
+
+    private void pollSessions() {
+        pollTimer.schedule(POLL_INTERVAL_NS);
+        if (!replica.canAppend(replica.getServingEpoch())) {
+            return;
+        }
+        MatchingEngine engine = replica.getStateMachine().getEngine();
+        for (int session = engine.findNextCancelOnDisconnectSession(0);
+                session > 0;
+                session = engine.findNextCancelOnDisconnectSession(session)) {
+            if (linksByLoginToken.containsKey(engine.getLoginToken(session))) {
+                disconnectionsBySession.remove(session);
+            } else if (cancelOrdersIfDue(engine, session)) {
+                pollTimer.schedule(CANCEL_INTERVAL_NS);
+                return;
+            }
+        }
+    }
+
+    private boolean cancelOrdersIfDue(MatchingEngine engine, int session) {
+        long loginToken = engine.getLoginToken(session);
+        long mark = engine.getHighestOrderId(session);
+        int orderCount = engine.getOpenOrderCount(session);
+        Disconnection disconnection = disconnectionsBySession.get(session);
+        if (disconnection == null || disconnection.loginToken() != loginToken) {
+            long deadlineNs = loop.getNowNs() + MILLISECONDS.toNanos(engine.getGracePeriodMs(session));
+            disconnectionsBySession.put(session, new Disconnection(loginToken, deadlineNs, 0));
+            return false;
+        }
+        if (loop.getNowNs() < disconnection.deadlineNs()
+                || orderCount == 0
+                || mark == disconnection.canceledOrderId()) {
+            return false;
+        }
+        disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));
+        sequencer.appendOwnInput(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
+        LOG.info(
+                "session {} did not return within {} ms; canceling its {} orders",
+                session,
+                engine.getGracePeriodMs(session),
+                orderCount);
+        return true;
+    }
+}
