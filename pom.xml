@@ -29,6 +29,7 @@
     <module>wex-client</module>
     <module>wex-gateway</module>
     <module>wex-marketdata</module>
+    <module>wex-fix</module>
     <module>wex-server</module>
     <module>wex-cli</module>
     <module>wex-examples</module>
@@ -88,6 +89,16 @@
         <groupId>org.apache.commons</groupId>
         <artifactId>commons-csv</artifactId>
         <version>1.14.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quickfixj</groupId>
+        <artifactId>quickfixj-core</artifactId>
+        <version>2.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quickfixj</groupId>
+        <artifactId>quickfixj-messages-fix44</artifactId>
+        <version>2.3.1</version>
       </dependency>
       <dependency>
         <groupId>net.jqwik</groupId>

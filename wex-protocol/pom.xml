@@ -66,6 +66,7 @@
                 <argument>${schema.directory}/admin.xml</argument>
                 <argument>${schema.directory}/order-entry.xml</argument>
                 <argument>${schema.directory}/journal.xml</argument>
+                <argument>${schema.directory}/fix-gateway.xml</argument>
                 <argument>${schema.directory}/partition-link.xml</argument>
                 <argument>${schema.directory}/replication.xml</argument>
                 <argument>${schema.directory}/feed.xml</argument>

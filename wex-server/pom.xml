@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-fix</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

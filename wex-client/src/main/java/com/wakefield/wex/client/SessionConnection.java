@@ -19,7 +19,6 @@ import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -92,13 +91,7 @@ final class SessionConnection implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection connection) {
-        for (StreamPosition position : positions.toList()) {
-            connection
-                    .append(new ResumeStreamEncoder())
-                    .lastReportSequence(position.lastReportSequence())
-                    .session(position.session())
-                    .partition(position.partition());
-        }
+        positions.appendResumeMessages(connection);
         // After the first login, a stream whose start was never received may hold reports of this object's requests.
         boolean hasLoggedInBefore = session != 0;
         LoginEncoder encoder = new LoginEncoder();

@@ -2,17 +2,24 @@ package com.wakefield.wex.client;
 
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
+import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The last report delivered from each stream of a session. */
-final class StreamPositions {
+public final class StreamPositions {
     private static final long UNKNOWN = -1;
 
     private final Long2LongHashMap lastSequences = new Long2LongHashMap(UNKNOWN);
 
-    void set(int session, int partition, long lastReportSequence) {
+    /** Returns the last report of a stream, or a negative number if it is unknown. */
+    public long get(int session, int partition) {
+        return lastSequences.get(composeKey(session, partition));
+    }
+
+    public void set(int session, int partition, long lastReportSequence) {
         lastSequences.put(composeKey(session, partition), lastReportSequence);
     }
 
@@ -26,7 +33,18 @@ final class StreamPositions {
         }
     }
 
-    List<StreamPosition> toList() {
+    /** Appends the ResumeStream messages that continue from these positions. */
+    public void appendResumeMessages(Connection connection) {
+        for (StreamPosition position : toList()) {
+            connection
+                    .append(new ResumeStreamEncoder())
+                    .lastReportSequence(position.lastReportSequence())
+                    .session(position.session())
+                    .partition(position.partition());
+        }
+    }
+
+    public List<StreamPosition> toList() {
         List<StreamPosition> positions = new ArrayList<>();
         lastSequences.forEachLong(
                 (key, sequence) -> positions.add(new StreamPosition((int) (key >> Integer.SIZE), (int) key, sequence)));

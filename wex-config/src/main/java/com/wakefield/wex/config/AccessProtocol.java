@@ -9,6 +9,11 @@ public enum AccessProtocol {
     ITCH,
     FEED;
 
+    /** Returns whether an account of this protocol connects to a FIX gateway. */
+    public boolean isFix() {
+        return this == FIX || this == FIX_DROP_COPY;
+    }
+
     /** Returns whether an account of this protocol is a session that enters orders. */
     public boolean isTrading() {
         return this == NATIVE || this == FIX;

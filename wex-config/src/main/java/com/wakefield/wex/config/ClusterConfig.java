@@ -2,6 +2,7 @@ package com.wakefield.wex.config;
 
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,37 @@ public record ClusterConfig(
     public List<NodeConfig> getReplicas(int partition) {
         return nodes.stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA && node.partition() == partition)
+                .toList();
+    }
+
+    public int getFixShardCount() {
+        return getNodes(NodeKind.FIX_GATEWAY).size() / NodeCounts.REPLICAS_PER_PARTITION;
+    }
+
+    /** Returns the nodes of {@code shard}. In the cluster file, every three consecutive FIX gateways are a shard. */
+    public List<NodeConfig> getFixGateways(int shard) {
+        int firstIndex = shard * NodeCounts.REPLICAS_PER_PARTITION;
+        return getNodes(NodeKind.FIX_GATEWAY).subList(firstIndex, firstIndex + NodeCounts.REPLICAS_PER_PARTITION);
+    }
+
+    public int getFixShard(NodeConfig fixGateway) {
+        List<String> names =
+                getNodes(NodeKind.FIX_GATEWAY).stream().map(NodeConfig::name).toList();
+        return names.indexOf(fixGateway.name()) / NodeCounts.REPLICAS_PER_PARTITION;
+    }
+
+    /** Returns the shard of a FIX account. A member's accounts share one, so its drop copies know its ClOrdIDs. */
+    public int getFixShard(Account account) {
+        if (getFixShardCount() == 0) {
+            throw new IllegalArgumentException("the cluster has no node of kind fix-gateway");
+        }
+        return Math.floorMod(account.member().hashCode(), getFixShardCount());
+    }
+
+    /** Returns the endpoints at which a FIX account can log on. */
+    public List<Endpoint> getFixEndpoints(Account account) {
+        return getFixGateways(getFixShard(account)).stream()
+                .map(node -> node.getEndpoint(Service.FIX))
                 .toList();
     }
 

@@ -12,8 +12,10 @@ import java.util.TreeMap;
  * The size of a cluster.
  *
  * @param relaysPerTier starting with the tier that follows the publishers
+ * @param fixShards each has three FIX gateways
  */
-public record NodeCounts(int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier) {
+public record NodeCounts(
+        int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier, int fixShards) {
     public static final int REPLICAS_PER_PARTITION = 3;
 
     private static final int MAX_COUNT = 10_000;
@@ -24,19 +26,25 @@ public record NodeCounts(int partitions, int gateways, int publishersPerPartitio
         requireRange("gateways", gateways, 1, MAX_COUNT);
         requireRange("publishers per partition", publishersPerPartition, relaysPerTier.isEmpty() ? 0 : 1, MAX_COUNT);
         relaysPerTier.forEach(count -> requireRange("relays in a tier", count, 1, MAX_COUNT));
+        requireRange("FIX shards", fixShards, 0, MAX_COUNT);
+    }
+
+    /** Describes a cluster without FIX gateways. */
+    public NodeCounts(int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier) {
+        this(partitions, gateways, publishersPerPartition, relaysPerTier, 0);
     }
 
     /** Returns the counts for a cluster that shares one machine with its clients. */
     public static NodeCounts forCores(int coreCount) {
         int copyCount = coreCount < 8 ? 1 : 2;
         // Replicas take 6 cores, and market data and disk threads 10. Gateways and their clients split the rest.
-        return new NodeCounts(2, Math.max(2, Math.min(16, (coreCount - 16) / 2)), copyCount, List.of(copyCount));
+        return new NodeCounts(2, Math.max(2, Math.min(16, (coreCount - 16) / 2)), copyCount, List.of(copyCount), 1);
     }
 
     /** Returns the counts for small machines, of which a partition with its share of the other nodes takes eight. */
     public static NodeCounts forHosts(int hostCount) {
         int partitions = Math.max(1, Math.min(16, hostCount / 8));
-        return new NodeCounts(partitions, 2 * partitions, 2, List.of(Math.max(2, partitions)));
+        return new NodeCounts(partitions, 2 * partitions, 2, List.of(Math.max(2, partitions)), 1);
     }
 
     /** Counts the nodes of a valid cluster file. */
@@ -50,7 +58,8 @@ public record NodeCounts(int partitions, int gateways, int publishersPerPartitio
                 partitions,
                 kindCounts.getOrDefault(NodeKind.GATEWAY, 0),
                 kindCounts.getOrDefault(NodeKind.PUBLISHER, 0) / partitions,
-                List.copyOf(tierCounts.values()));
+                List.copyOf(tierCounts.values()),
+                kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION);
     }
 
     private static void requireRange(String name, int count, int min, int max) {

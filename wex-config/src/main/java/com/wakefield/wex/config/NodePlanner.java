@@ -16,10 +16,14 @@ public final class NodePlanner {
     private int nextPort;
 
     private record Host(String name, List<NodeConfig> nodes) {
-        /** Counts the nodes that would fail together with a new node of the same kind and partition. */
-        long countPeers(NodeKind kind, int partition) {
+        /**
+         * Counts the nodes that would fail together with the new node {@code nodeName}, of the same partition or shard.
+         */
+        long countPeers(NodeKind kind, String nodeName) {
+            String groupPrefix = nodeName.substring(0, nodeName.lastIndexOf('-') + 1);
             return nodes.stream()
-                    .filter(node -> kind.hasPartition() && node.kind() == kind && node.partition() == partition)
+                    .filter(node -> (kind.hasPartition() || kind.isReplicated())
+                            && node.name().startsWith(groupPrefix))
                     .count();
         }
     }
@@ -33,7 +37,7 @@ public final class NodePlanner {
     /**
      * Spreads nodes over {@code hosts}, with consecutive ports from {@code basePort}. Given three hosts, no two
      * replicas of a partition share one. Given more hosts than replicas and gateways, each of those has its own, and
-     * the market data nodes share the rest.
+     * the market data nodes and FIX gateways share the rest.
      */
     public static List<NodeConfig> planNodes(NodeCounts counts, List<String> hosts, int basePort) {
         NodePlanner planner = new NodePlanner(hosts, basePort);
@@ -46,6 +50,11 @@ public final class NodePlanner {
         for (int tier = 1; tier <= counts.relaysPerTier().size(); tier++) {
             for (int index = 0; index < counts.relaysPerTier().get(tier - 1); index++) {
                 planner.addNode("relay-" + tier + "-" + index, NodeKind.RELAY, NodeConfig.NO_PARTITION, tier);
+            }
+        }
+        for (int shard = 0; shard < counts.fixShards(); shard++) {
+            for (int index = 0; index < NodeCounts.REPLICAS_PER_PARTITION; index++) {
+                planner.addNode("fix-gateway-" + shard + "-" + index, NodeKind.FIX_GATEWAY, NodeConfig.NO_PARTITION, 0);
             }
         }
         planner.nodes.sort(comparing(NodeConfig::kind).thenComparingInt(NodeConfig::partition));
@@ -80,7 +89,7 @@ public final class NodePlanner {
         }
         Host host = Collections.min(
                 candidateHosts,
-                comparingLong((Host candidate) -> candidate.countPeers(kind, partition))
+                comparingLong((Host candidate) -> candidate.countPeers(kind, name))
                         .thenComparingInt(candidate -> candidate.nodes.size()));
         NodeConfig node = new NodeConfig(name, kind, host.name, ports, partition, tier, 1);
         host.nodes.add(node);

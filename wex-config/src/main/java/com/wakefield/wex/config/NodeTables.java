@@ -34,6 +34,12 @@ final class NodeTables {
                 throw root.createError("node", "the cluster has no node of kind " + EnumNames.format(kind));
             }
         }
+        long fixGatewayCount = countNodes(nodes, NodeKind.FIX_GATEWAY, NodeConfig.NO_PARTITION);
+        if (fixGatewayCount % NodeCounts.REPLICAS_PER_PARTITION != 0) {
+            throw root.createError(
+                    "node",
+                    "the cluster has " + fixGatewayCount + " nodes of kind fix-gateway; expected three for each shard");
+        }
         return nodes;
     }
 
@@ -55,7 +61,7 @@ final class NodeTables {
         String name = section.convertValue("name", () -> Names.requireValid(section.getString("name")));
         NodeKind kind =
                 section.convertValue("kind", () -> EnumNames.parse(section.getString("kind"), NodeKind.values()));
-        boolean hasGeneration = kind == NodeKind.REPLICA && section.hasKey("generation");
+        boolean hasGeneration = kind.isReplicated() && section.hasKey("generation");
         NodeConfig node = new NodeConfig(
                 name,
                 kind,

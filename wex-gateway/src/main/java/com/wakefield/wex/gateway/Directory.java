@@ -19,8 +19,8 @@ final class Directory {
     private final int tradingDay;
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(UNKNOWN_SYMBOL);
     private final Map<String, Account> accountsByUsername = new HashMap<>();
-    private final Map<String, List<Integer>> tradingSessionsByMember = new HashMap<>();
     private final Map<String, MemberPolicy> policiesByMember = new HashMap<>();
+    private final Map<String, List<Account>> tradingAccountsByMember = new HashMap<>();
 
     Directory(ClusterConfig config) {
         tradingDay = config.tradingDay();
@@ -29,13 +29,14 @@ final class Directory {
         }
         config.getMemberRules().forEach((member, rules) -> getPolicy(member).setRules(rules));
         for (Account account : config.accounts()) {
-            if (account.protocol() == AccessProtocol.NATIVE || account.protocol() == AccessProtocol.DROP_COPY) {
-                accountsByUsername.put(account.credentials().username(), account);
+            if (account.protocol() != AccessProtocol.ITCH && account.protocol() != AccessProtocol.FEED) {
+                accountsByUsername.put(
+                        account.credentials().username(), account.toNativeAccount(config.clusterSecret()));
             }
             if (account.protocol() == AccessProtocol.NATIVE || account.protocol() == AccessProtocol.FIX) {
-                tradingSessionsByMember
+                tradingAccountsByMember
                         .computeIfAbsent(account.member(), member -> new ArrayList<>())
-                        .add(account.session());
+                        .add(account);
             }
         }
     }
@@ -60,8 +61,14 @@ final class Directory {
 
     /** Returns the sessions whose reports {@code account} receives. */
     List<Integer> getReadableSessions(Account account) {
-        return account.protocol() == AccessProtocol.DROP_COPY
-                ? tradingSessionsByMember.getOrDefault(account.member(), List.of())
-                : List.of(account.session());
+        if (account.protocol().isTrading()) {
+            return List.of(account.session());
+        }
+        // A FIX gateway copies the reports of the member's FIX sessions to a FIX drop copy itself.
+        return tradingAccountsByMember.getOrDefault(account.member(), List.of()).stream()
+                .filter(source ->
+                        !(source.protocol().isFix() && account.protocol().isFix()))
+                .map(Account::session)
+                .toList();
     }
 }

@@ -2,7 +2,6 @@ package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
@@ -125,7 +124,7 @@ final class MemberLogin {
                     route.isConfirmed() ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
         } else if (status.loginToken() == loginToken && !route.isConfirmed()) {
-            if (account.protocol() == AccessProtocol.DROP_COPY) {
+            if (!account.protocol().isTrading()) {
                 addDropCopyStreams(partition, status.appliedPosition());
             } else {
                 openStream(partition, stream, status);

@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
@@ -37,7 +36,7 @@ final class RequestRouter {
         this.policy = directory.getPolicy(account.member());
         this.output = output;
         this.routes = routes;
-        this.readOnly = account.protocol() != AccessProtocol.NATIVE;
+        this.readOnly = !account.protocol().isTrading();
         inputEncoder.session(account.session()).loginNumber(loginNumber);
     }
 

@@ -49,11 +49,7 @@ public final class ReplicaNode implements ManagedNode {
 
     @Override
     public Role getRole() {
-        return switch (replica.getRole()) {
-            case PRIMARY -> Role.PRIMARY;
-            case BACKUP -> Role.BACKUP;
-            default -> Role.RECOVERING;
-        };
+        return replica.getNodeRole();
     }
 
     @Override

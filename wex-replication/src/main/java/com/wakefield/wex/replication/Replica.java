@@ -30,7 +30,9 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.Worker;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -118,6 +120,22 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
      */
     public ReplicaRole getServingRole() {
         return servingRole;
+    }
+
+    /** Returns the role that the node reports to operators. */
+    public Node.Role getNodeRole() {
+        return switch (state.getRole()) {
+            case PRIMARY -> Node.Role.PRIMARY;
+            case BACKUP -> Node.Role.BACKUP;
+            default -> Node.Role.RECOVERING;
+        };
+    }
+
+    /** Returns the index of the primary, if that is another replica and it is responding. */
+    public Optional<Integer> findPrimaryPeerIndex() {
+        return Optional.ofNullable(peerSet.findPrimary())
+                .filter(peer -> peer.isAlive(loop.getNowNs()))
+                .map(Peer::getIndex);
     }
 
     /** Returns the epoch that {@link #getServingRole} belongs to. */

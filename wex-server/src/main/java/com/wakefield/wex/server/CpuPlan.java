@@ -30,8 +30,10 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount) {
 
     /** Plans for the nodes of {@code host}. A cluster on loopback also has a client thread for each gateway. */
     public static CpuPlan forHost(List<NodeConfig> nodes, String host, int cpuCount) {
-        List<NodeConfig> hostNodes =
-                nodes.stream().filter(node -> node.host().equals(host)).toList();
+        // FIX gateways use next to no CPU until they have sessions, so they must not cost the order path its cores.
+        List<NodeConfig> hostNodes = nodes.stream()
+                .filter(node -> node.host().equals(host) && node.kind() != NodeKind.FIX_GATEWAY)
+                .toList();
         long loopCount =
                 hostNodes.stream().filter(node -> node.kind().isOnOrderPath()).count();
         long clientCount = hostNodes.stream()

@@ -6,8 +6,8 @@ import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
@@ -68,7 +68,7 @@ public final class NodeServer {
         PidFile dataLock =
                 PidFile.acquire(dataDirectory.resolve(DATA_LOCK_FILE_NAME), "data directory " + dataDirectory);
         ClusterConfig config = directory.loadConfig();
-        if (nodeConfig.kind() == NodeKind.REPLICA) {
+        if (nodeConfig.kind().isReplicated()) {
             directory
                     .findArchiveDirectory(nodeConfig)
                     .ifPresent(archive -> ArchiveLink.attachArchive(dataDirectory, archive));
@@ -121,6 +121,7 @@ public final class NodeServer {
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, config, nodeConfig);
             case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
+            case FIX_GATEWAY -> new FixGatewayNode(loop, disk, config, nodeConfig);
             case PUBLISHER -> new PublisherNode(loop, disk, config, nodeConfig);
             case RELAY -> new RelayNode(loop, config, nodeConfig);
         };

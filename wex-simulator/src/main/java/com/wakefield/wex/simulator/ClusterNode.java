@@ -156,6 +156,7 @@ final class ClusterNode extends SupervisedProcess {
                         cluster.getParameters().logSizes());
             case GATEWAY -> new GatewayNode(loop, clusterConfig, config);
             case PUBLISHER -> new PublisherNode(loop, getDisk(), clusterConfig, config);
+            case FIX_GATEWAY -> throw new IllegalArgumentException("the tests of wex-fix simulate FIX gateways");
             case RELAY -> new RelayNode(loop, clusterConfig, config);
         };
     }

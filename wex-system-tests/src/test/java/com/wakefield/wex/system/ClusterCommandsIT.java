@@ -15,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterCommandsIT extends SystemTestBase {
-    private static final String START = "cluster start --dir D --partitions 1 --gateways 1 --publishers 0 --relays 0";
+    private static final String START =
+            "cluster start --dir D --partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """

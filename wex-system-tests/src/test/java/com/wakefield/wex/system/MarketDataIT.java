@@ -39,7 +39,8 @@ class MarketDataIT extends SystemTestBase {
 
     @BeforeEach
     void startCluster() {
-        runWex("cluster start --dir D --partitions 1 --gateways 1 --publishers 2 --relays 1,1 --sessions 4");
+        runWex(
+                "cluster start --dir D --partitions 1 --gateways 1 --fix-shards 0 --publishers 2 --relays 1,1 --sessions 4");
         cluster = ClusterDirectory.load(workingDirectory.resolve("D"));
     }
 

@@ -14,8 +14,9 @@ import org.junit.jupiter.api.Test;
 class RecoveryIT extends SystemTestBase {
     @BeforeEach
     void startCluster() {
-        runWex("cluster start --dir D --partitions 1 --gateways 2 --publishers 0 --relays 0 --sessions 20"
-                + allocatePorts());
+        runWex(
+                "cluster start --dir D --partitions 1 --gateways 2 --fix-shards 0 --publishers 0 --relays 0 --sessions 20"
+                        + allocatePorts());
     }
 
     @Test

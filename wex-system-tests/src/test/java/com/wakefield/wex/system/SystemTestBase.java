@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs wex in a temporary directory, whose cluster directory is called D. A failed test's files are kept. */
 abstract class SystemTestBase {
-    static final String SMALL_CLUSTER = "--partitions 2 --gateways 2 --publishers 1 --relays 1 --sessions 20";
+    static final String SMALL_CLUSTER =
+            "--partitions 2 --gateways 2 --fix-shards 0 --publishers 1 --relays 1 --sessions 20";
 
     private static final int PORTS_PER_CLUSTER = 40;
     private static final List<Integer> ALLOCATED_BASE_PORTS = new ArrayList<>();

@@ -38,6 +38,9 @@ public final class ClusterOptions {
     @Option(names = "--gateways", paramLabel = "N", description = "Order gateways.")
     private @Nullable Integer gateways;
 
+    @Option(names = "--fix-shards", paramLabel = "N", description = "Sets of three FIX gateways (default: 1).")
+    private @Nullable Integer fixShards;
+
     @Option(names = "--publishers", paramLabel = "N", description = "Publishers per partition, standbys included.")
     private @Nullable Integer publishers;
 
@@ -111,6 +114,7 @@ public final class ClusterOptions {
         NodeCounts counts = NodeCounts.of(config.nodes());
         requireEqual("--partitions", partitions, counts.partitions());
         requireEqual("--gateways", gateways, counts.gateways());
+        requireEqual("--fix-shards", fixShards, counts.fixShards());
         requireEqual("--publishers", publishers, counts.publishersPerPartition());
         requireEqual("--relays", getRelaysPerTier(), counts.relaysPerTier());
         requireEqual(
@@ -150,7 +154,8 @@ public final class ClusterOptions {
                 requireNonNullElse(partitions, defaults.partitions()),
                 requireNonNullElse(gateways, defaults.gateways()),
                 requireNonNullElse(publishers, defaults.publishersPerPartition()),
-                requireNonNullElse(getRelaysPerTier(), defaults.relaysPerTier()));
+                requireNonNullElse(getRelaysPerTier(), defaults.relaysPerTier()),
+                requireNonNullElse(fixShards, defaults.fixShards()));
     }
 
     private @Nullable List<Integer> getRelaysPerTier() {

@@ -1,0 +1,171 @@
+package com.wakefield.wex.fix;
+
+import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.fix.session.FixCounters;
+import com.wakefield.wex.fix.session.FixDirectory;
+import com.wakefield.wex.fix.session.SessionServer;
+import com.wakefield.wex.fix.state.FixState;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.ReplicaListener;
+import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.Socket;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** One of the three nodes of a FIX gateway shard. docs/fix-gateway.md describes the design. */
+public final class FixGatewayNode implements ManagedNode {
+    /** The ClOrdIDs that one session may use in a trading day. */
+    public static final int MAX_CL_ORD_ID_COUNT = 20_000_000;
+
+    private final EventLoop loop;
+    private final FixState.Day day;
+    private final Optional<SSLContext> tlsContext;
+    private final Replica<FixState> replica;
+    private final FixPort port;
+    private final FixCounters counters = new FixCounters();
+    private ClusterConfig config;
+    private FixDirectory directory;
+    private @Nullable SessionServer server;
+    private long deliveredPosition;
+
+    public FixGatewayNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
+        this(loop, disk, config, node, LogSizes.DEFAULTS, MAX_CL_ORD_ID_COUNT);
+    }
+
+    FixGatewayNode(
+            EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes, int maxClOrdIdCount) {
+        int shard = config.getFixShard(node);
+        this.loop = loop;
+        this.config = config;
+        this.directory = new FixDirectory(config, shard);
+        this.day = new FixState.Day(
+                config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
+        this.tlsContext = config.tls().createServerContext(Service.FIX);
+        this.replica = new Replica<>(loop, disk, createOptions(node, logSizes), FixState::new, new Listener());
+        this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
+        loop.addAgent(this::doWork);
+    }
+
+    @Override
+    public void onConfigChange(ClusterConfig newConfig) {
+        config = newConfig;
+        directory = new FixDirectory(config, day.shard());
+        if (server != null) {
+            server.setDirectory(directory);
+        }
+    }
+
+    @Override
+    public Role getRole() {
+        return replica.getNodeRole();
+    }
+
+    @Override
+    public boolean isReady() {
+        return replica.getServingRole() != ReplicaRole.RECOVERING && replica.hasCompleteHistory();
+    }
+
+    @Override
+    public void startHandover() {
+        replica.startHandover();
+    }
+
+    @Override
+    public void startDrain() {
+        port.close();
+        replica.startDrain();
+    }
+
+    @Override
+    public boolean isDrained() {
+        return replica.isDrained();
+    }
+
+    @Override
+    public void collectMetrics(MetricSink sink) {
+        replica.collectMetrics(sink);
+        counters.collectMetrics(sink);
+        sink.addGauge("fix_proxied_connections", "FIX connections passed on to the primary.", port.getProxyCount());
+        sink.addGauge("fix_state_bytes", "Memory of the orders and ClOrdIDs.", (double)
+                replica.getStateMachine().getNativeMemoryBytes());
+    }
+
+    @Override
+    public void close() {
+        replica.close();
+    }
+
+    private ReplicaOptions createOptions(NodeConfig node, LogSizes logSizes) {
+        List<NodeConfig> nodes = config.getFixGateways(day.shard());
+        return new ReplicaOptions(
+                "fix-shard-" + day.shard(),
+                nodes.stream()
+                        .map(peer -> peer.getEndpoint(Service.REPLICATION))
+                        .toList(),
+                nodes.stream().map(NodeConfig::name).toList().indexOf(node.name()),
+                nodes.stream().map(NodeConfig::generation).toList(),
+                config.clusterSecret(),
+                config.settings().syncBeforeAck(),
+                config.settings().snapshotIntervalBytes(),
+                logSizes);
+    }
+
+    private int doWork(long nowNs) {
+        if (server != null) {
+            deliveredPosition = replica.getEndPosition();
+        }
+        int workCount = replica.doWork(nowNs);
+        return server == null ? workCount : workCount + server.doWork(nowNs);
+    }
+
+    private final class Listener implements ReplicaListener {
+        @Override
+        public void onServingRoleChange() {
+            FixState.Day journalDay = replica.getStateMachine().getDay();
+            if (journalDay.tradingDay() != 0 && !journalDay.equals(day)) {
+                throw new IllegalStateException(
+                        "the journal belongs to " + journalDay + ", but the cluster file says " + day);
+            }
+            if (server != null) {
+                server.close();
+                server = null;
+            }
+            if (replica.getServingRole() == ReplicaRole.PRIMARY) {
+                port.closeProxies();
+                server = new SessionServer(loop, replica, directory, day, counters);
+            }
+        }
+
+        @Override
+        public boolean hasDeliveredResultsAfter(long position) {
+            return deliveredPosition > position;
+        }
+    }
+
+    private final class PrimaryRoute implements FixPort.Route {
+        @Override
+        public boolean tryServe(Socket socket) {
+            if (server != null) {
+                server.accept(socket, tlsContext);
+            }
+            return server != null;
+        }
+
+        @Override
+        public Optional<Endpoint> findPrimaryEndpoint() {
+            return replica.findPrimaryPeerIndex()
+                    .map(index -> config.getFixGateways(day.shard()).get(index).getEndpoint(Service.FIX));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package com.wakefield.wex.fix;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.Timer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's FIX port. The primary serves its connections. Another node proxies them to the primary, TLS included, so an
+ * initiator gets a session from the first node that it reaches. During an election new connections wait.
+ */
+final class FixPort {
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    /** A node that has known no primary for this long may be cut off, so its members had better try another. */
+    private static final long PRIMARY_TIMEOUT_NS = SECONDS.toNanos(1);
+
+    /** Where connections go at the moment. */
+    interface Route {
+        /** Returns whether this node is the primary and has taken {@code socket}. */
+        boolean tryServe(Socket socket);
+
+        /** Returns the FIX endpoint of the primary, if that is another node and it responds. */
+        Optional<Endpoint> findPrimaryEndpoint();
+    }
+
+    private final EventLoop loop;
+    private final Route route;
+    private final Network.Listener listener;
+    private final Timer pollTimer;
+    private final ArrayDeque<WaitingSocket> waitingSockets = new ArrayDeque<>();
+    private final List<SocketProxy> proxies = new ArrayList<>();
+    private @Nullable Endpoint primaryEndpoint;
+    private long primarySeenNs;
+
+    /** Reads nothing, so the member's first bytes stay in the socket for the next handler. */
+    private record WaitingSocket(Socket socket, long deadlineNs) implements Socket.Handler {
+        @Override
+        public void onReadable() {}
+
+        @Override
+        public void onWritable() {}
+    }
+
+    FixPort(EventLoop loop, Endpoint endpoint, Route route) {
+        this.loop = loop;
+        this.route = route;
+        this.pollTimer = loop.createTimer(this::poll);
+        this.listener = loop.getNetwork().listen(endpoint, this::accept);
+    }
+
+    int getProxyCount() {
+        return proxies.size();
+    }
+
+    /** Stops listening, and closes the proxied and the waiting connections. */
+    void close() {
+        listener.close();
+        closeProxies();
+        waitingSockets.forEach(waiting -> waiting.socket().close());
+        waitingSockets.clear();
+    }
+
+    void closeProxies() {
+        proxies.forEach(SocketProxy::close);
+        proxies.clear();
+    }
+
+    private void accept(Socket socket) {
+        WaitingSocket waiting = new WaitingSocket(socket, loop.getNowNs() + PRIMARY_TIMEOUT_NS);
+        socket.setHandler(waiting);
+        socket.setInterest(false, false);
+        waitingSockets.add(waiting);
+        pollTimer.schedule(0);
+    }
+
+    private void poll() {
+        long nowNs = loop.getNowNs();
+        Optional<Endpoint> primary = route.findPrimaryEndpoint();
+        if (primary.map(endpoint -> !endpoint.equals(primaryEndpoint))
+                .orElse(nowNs - primarySeenNs > PRIMARY_TIMEOUT_NS)) {
+            closeProxies();
+        }
+        if (primary.isPresent()) {
+            primaryEndpoint = primary.get();
+            primarySeenNs = nowNs;
+        }
+        proxies.removeIf(SocketProxy::isClosed);
+        while (!waitingSockets.isEmpty() && tryDispatch(waitingSockets.peek(), primary)) {
+            waitingSockets.remove();
+        }
+        if (!proxies.isEmpty() || !waitingSockets.isEmpty()) {
+            pollTimer.schedule(POLL_INTERVAL_NS);
+        }
+    }
+
+    private boolean tryDispatch(WaitingSocket waiting, Optional<Endpoint> primary) {
+        Socket socket = waiting.socket();
+        socket.setInterest(true, false);
+        if (route.tryServe(socket)) {
+            return true;
+        }
+        if (primary.isPresent()) {
+            proxies.add(new SocketProxy(loop, socket, primary.get()));
+        } else if (loop.getNowNs() >= waiting.deadlineNs()) {
+            socket.close();
+        } else {
+            socket.setInterest(false, false);
+            return false;
+        }
+        return true;
+    }
+}

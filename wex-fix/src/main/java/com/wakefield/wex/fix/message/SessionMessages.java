@@ -1,0 +1,60 @@
+package com.wakefield.wex.fix.message;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.FixSessionMessageEncoder;
+
+/** Creates the FixSessionMessage frames: the stored form of the messages that concern no order. */
+public final class SessionMessages {
+    private SessionMessages() {}
+
+    public static Frame createLogon(int heartBtInt, boolean resetSeqNum, int cancelOnDisconnectMs) {
+        return toFrame(startMessage(FIX44MsgTypes.Logon, "")
+                .heartBtInt(heartBtInt)
+                .resetSeqNum(Booleans.encode(resetSeqNum))
+                .cancelOnDisconnectMs(cancelOnDisconnectMs));
+    }
+
+    /** Creates a Heartbeat or TestRequest with the TestReqID {@code text}, or a Logout or News with that text. */
+    public static Frame createMessage(char msgType, String text) {
+        return toFrame(startMessage(msgType, text));
+    }
+
+    public static Frame createResendRequest(long beginSeqNum) {
+        return toFrame(startMessage(FIX44MsgTypes.ResendRequest, "").refSeqNum(beginSeqNum));
+    }
+
+    public static Frame createReject(long refSeqNum, CharSequence refMsgType, InvalidFieldException cause) {
+        String text = String.valueOf(cause.getMessage());
+        return toFrame(startReject(FIX44MsgTypes.Reject, refSeqNum, refMsgType, text)
+                .refTagId(cause.getTag())
+                .rejectReason((short) cause.getSessionRejectReason()));
+    }
+
+    public static Frame createBusinessReject(long refSeqNum, CharSequence refMsgType, int reason, String text) {
+        return toFrame(startReject(FIX44MsgTypes.BusinessMessageReject, refSeqNum, refMsgType, text)
+                .rejectReason((short) reason));
+    }
+
+    private static FixSessionMessageEncoder startReject(
+            char msgType, long refSeqNum, CharSequence refMsgType, String text) {
+        return startMessage(msgType, text)
+                .refSeqNum(refSeqNum)
+                .refMsgType(truncate(refMsgType.toString(), FixSessionMessageEncoder.refMsgTypeLength()));
+    }
+
+    private static FixSessionMessageEncoder startMessage(char msgType, String text) {
+        FixSessionMessageEncoder encoder = new FixSessionMessageEncoder();
+        Frame.allocate(encoder);
+        return encoder.msgType((byte) msgType).text(truncate(text, FixSessionMessageEncoder.textLength()));
+    }
+
+    private static Frame toFrame(FixSessionMessageEncoder encoder) {
+        return new Frame().wrap(encoder.buffer(), 0);
+    }
+
+    private static String truncate(String text, int maxLength) {
+        return text.substring(0, Math.min(text.length(), maxLength));
+    }
+}

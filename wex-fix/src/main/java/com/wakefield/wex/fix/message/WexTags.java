@@ -1,0 +1,13 @@
+package com.wakefield.wex.fix.message;
+
+/** The exchange's user-defined FIX fields, which docs/fix.md describes. */
+public final class WexTags {
+    public static final int SYMBOL_SEQUENCE = 5001;
+    public static final int REASON_CODE = 5002;
+    public static final int QUEUED_MICROS = 5003;
+    public static final int NATIVE_ORDER_ID = 5004;
+    public static final int SELF_TRADE_PREVENTION = 5005;
+    public static final int CANCEL_ON_DISCONNECT_MS = 5006;
+
+    private WexTags() {}
+}

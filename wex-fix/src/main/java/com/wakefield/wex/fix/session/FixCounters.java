@@ -1,0 +1,24 @@
+package com.wakefield.wex.fix.session;
+
+import com.wakefield.wex.transport.MetricSink;
+
+/** What a FIX gateway has counted since its start. */
+public final class FixCounters {
+    long receivedCount;
+    long sentCount;
+    long resentCount;
+    long busyCount;
+    long sessionRejectCount;
+    long refusedLogonCount;
+    int sessionCount;
+
+    public void collectMetrics(MetricSink sink) {
+        sink.addGauge("fix_sessions", "FIX sessions that are logged on.", sessionCount);
+        sink.addCounter("fix_received_messages", "FIX messages received.", receivedCount);
+        sink.addCounter("fix_sent_messages", "FIX messages sent for the first time.", sentCount);
+        sink.addCounter("fix_resent_messages", "FIX messages sent for a ResendRequest.", resentCount);
+        sink.addCounter("fix_busy_replies", "Orders that the FIX gateway itself refused as busy.", busyCount);
+        sink.addCounter("fix_session_rejects", "Messages that got a session-level Reject.", sessionRejectCount);
+        sink.addCounter("fix_refused_logons", "FIX connections closed for want of a valid Logon.", refusedLogonCount);
+    }
+}

@@ -1,0 +1,93 @@
+package com.wakefield.wex.fix.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The reference data that a FIX gateway looks up. */
+public final class FixDirectory {
+    private final ClusterConfig config;
+    private final int shard;
+    private final Map<String, Account> accountsByUsername = new LinkedHashMap<>();
+    private final Map<String, MemberRules> rulesByMember;
+    private final List<NodeConfig> gateways;
+
+    public FixDirectory(ClusterConfig config, int shard) {
+        this.config = config;
+        this.shard = shard;
+        this.rulesByMember = config.getMemberRules();
+        this.gateways = config.getNodes(NodeKind.GATEWAY);
+        for (Account account : config.accounts()) {
+            if (account.protocol().isFix()) {
+                accountsByUsername.put(account.credentials().username(), account);
+            }
+        }
+    }
+
+    int getTradingDay() {
+        return config.tradingDay();
+    }
+
+    int getPartitionCount() {
+        return config.getPartitionCount();
+    }
+
+    Collection<Account> getAccounts() {
+        return accountsByUsername.values();
+    }
+
+    @Nullable
+    Account findAccount(String username) {
+        return accountsByUsername.get(username);
+    }
+
+    /**
+     * Returns the account of a Logon.
+     *
+     * @throws ProtocolException if the password is wrong or the account is not one of this shard
+     */
+    Account authenticate(String username, String password) {
+        Account account = findAccount(username);
+        if (account == null
+                || !MessageDigest.isEqual(
+                        password.getBytes(UTF_8),
+                        account.credentials().password().getBytes(UTF_8))) {
+            throw new ProtocolException("unknown SenderCompID (49) or wrong Password (554)");
+        }
+        if (!isInShard(account)) {
+            throw new ProtocolException("this session must connect to one of " + config.getFixEndpoints(account));
+        }
+        return account;
+    }
+
+    boolean isInShard(Account account) {
+        return config.getFixShard(account) == shard;
+    }
+
+    MemberRules getRules(Account account) {
+        return requireNonNull(rulesByMember.get(account.member()));
+    }
+
+    Endpoint getGateway(long index) {
+        return gateways.get(Math.floorMod(index, gateways.size())).getEndpoint(Service.ORDER);
+    }
+
+    Credentials getNativeCredentials(Account account) {
+        return account.toNativeAccount(config.clusterSecret()).credentials();
+    }
+}

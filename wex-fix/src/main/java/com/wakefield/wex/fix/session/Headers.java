@@ -1,0 +1,56 @@
+package com.wakefield.wex.fix.session;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.message.Fields;
+import com.wakefield.wex.fix.message.InvalidFieldException;
+import com.wakefield.wex.fix.message.MessageWriter;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.transport.Clock;
+
+/** The checks of the standard header that FIX 4.4 prescribes. */
+final class Headers {
+    private static final long MAX_CLOCK_DIFFERENCE_SECONDS = 120;
+
+    private Headers() {}
+
+    /** Throws an {@link InvalidFieldException} unless the CompIDs and the timestamps are valid. */
+    static void checkHeader(Fields fields, String senderCompId, Clock clock) {
+        checkCompId(fields, FIX44Tags.SenderCompID, senderCompId);
+        checkCompId(fields, FIX44Tags.TargetCompID, MessageWriter.EXCHANGE_COMP_ID);
+        long sendingSecond = fields.getEpochSecond(FIX44Tags.SendingTime);
+        if (Math.abs(sendingSecond - NANOSECONDS.toSeconds(clock.getWallClockNs())) > MAX_CLOCK_DIFFERENCE_SECONDS) {
+            throw new InvalidFieldException(
+                    FIX44Tags.SendingTime,
+                    SessionRejectReasonValues.SendingTimeAccuracyProblem,
+                    "must be within " + MAX_CLOCK_DIFFERENCE_SECONDS + " s of the exchange's time in UTC");
+        }
+        // Many engines leave OrigSendingTime out of a gap fill.
+        if (fields.isSet(FIX44Tags.PossDupFlag)
+                && !fields.isSet(FIX44Tags.GapFillFlag)
+                && fields.getEpochSecond(FIX44Tags.OrigSendingTime) > sendingSecond) {
+            throw new InvalidFieldException(
+                    FIX44Tags.OrigSendingTime,
+                    SessionRejectReasonValues.SendingTimeAccuracyProblem,
+                    "must not be after SendingTime");
+        }
+    }
+
+    /** Returns whether a Logout has to follow the Reject for {@code failure}. */
+    static boolean endsSession(InvalidFieldException failure) {
+        return failure.getSessionRejectReason() == SessionRejectReasonValues.CompIDProblem
+                || failure.getSessionRejectReason() == SessionRejectReasonValues.SendingTimeAccuracyProblem;
+    }
+
+    static ProtocolException createSeqNumException(long msgSeqNum, long expectedSeqNum) {
+        return new ProtocolException("MsgSeqNum too low, expecting " + expectedSeqNum + " but received " + msgSeqNum);
+    }
+
+    private static void checkCompId(Fields fields, int tag, String expected) {
+        if (!fields.getValue(tag).contentEquals(expected)) {
+            throw new InvalidFieldException(tag, SessionRejectReasonValues.CompIDProblem, "must be " + expected);
+        }
+    }
+}

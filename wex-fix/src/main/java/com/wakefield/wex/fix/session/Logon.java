@@ -1,0 +1,38 @@
+package com.wakefield.wex.fix.session;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.message.Fields;
+import com.wakefield.wex.fix.message.WexTags;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+
+/**
+ * The settings of a member's Logon message.
+ *
+ * @param heartBtInt in seconds; 0 turns heartbeats off
+ * @param nextExpectedSeqNum the NextExpectedMsgSeqNum, or 0 if there is none
+ */
+record Logon(long msgSeqNum, int heartBtInt, boolean resetsSeqNum, long nextExpectedSeqNum, int cancelOnDisconnectMs) {
+    private static final int MAX_HEART_BT_INT = 3_600;
+
+    static Logon parse(Fields fields) {
+        if (fields.getChar(FIX44Tags.EncryptMethod) != '0') {
+            throw Fields.createValueException(FIX44Tags.EncryptMethod, "0");
+        }
+        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE);
+        boolean resetsSeqNum = fields.isSet(FIX44Tags.ResetSeqNumFlag);
+        if (resetsSeqNum && msgSeqNum != 1) {
+            throw Fields.createValueException(FIX44Tags.MsgSeqNum, "1 in a Logon with ResetSeqNumFlag");
+        }
+        return new Logon(
+                msgSeqNum,
+                (int) fields.getInteger(FIX44Tags.HeartBtInt, 0, MAX_HEART_BT_INT),
+                resetsSeqNum,
+                getOptionalInteger(fields, FIX44Tags.NextExpectedMsgSeqNum, Long.MAX_VALUE),
+                (int) getOptionalInteger(
+                        fields, WexTags.CANCEL_ON_DISCONNECT_MS, CancelOnDisconnect.MAX_GRACE_PERIOD_MS));
+    }
+
+    private static long getOptionalInteger(Fields fields, int tag, long max) {
+        return fields.hasField(tag) ? fields.getInteger(tag, 0, max) : 0;
+    }
+}

@@ -1,0 +1,181 @@
+package com.wakefield.wex.fix.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.fix.message.MessageFormatter;
+import com.wakefield.wex.fix.state.MessageStore;
+import com.wakefield.wex.fix.state.StoredMessageReader;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a session's stored messages to its connection. Live messages, a slow reader's backlog and resends all come
+ * from the {@link MessageStore}, so only saved messages leave, and a member that stops reading costs bounded memory.
+ */
+final class MessageSender {
+    private static final int MAX_PENDING_BYTES = 256 * 1024;
+    private static final int MAX_MESSAGES_PER_TURN = 256;
+    private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
+    private static final long CLOSE_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    /** The reply to a Logon waits this long for the native login, so that the member's first order is not busy. */
+    private static final long MAX_LOGON_DELAY_NS = SECONDS.toNanos(3);
+
+    private static final long NONE = 0;
+
+    private final SessionServer server;
+    private final EventLoop loop;
+    private final ActiveSession session;
+    private final FixTransport transport;
+    private final MessageFormatter formatter;
+    private final MessageFormatter.Target target;
+    private final Timer retryTimer;
+    private final Frame message = new Frame();
+    private @Nullable StoredMessageReader reader;
+    private long nextSeqNum;
+    private long nextExpectedSeqNum;
+    private long resendSeqNum = NONE;
+    private long resendEndSeqNum;
+    private long gapStartSeqNum = NONE;
+    private long logonDeadlineNs;
+    private long lastSentNs;
+    private long closePosition = Long.MAX_VALUE;
+    private boolean scheduled;
+
+    MessageSender(SessionServer server, ActiveSession session, FixTransport transport) {
+        Account account = session.getAccount();
+        this.server = server;
+        this.loop = server.getLoop();
+        this.session = session;
+        this.transport = transport;
+        this.formatter = server.getFormatter();
+        this.target = new MessageFormatter.Target(
+                account.credentials().username(), !account.protocol().isTrading());
+        this.retryTimer = loop.createTimer(this::schedule);
+        this.logonDeadlineNs = loop.getNowNs() + MAX_LOGON_DELAY_NS;
+    }
+
+    long getLastSentNs() {
+        return lastSentNs;
+    }
+
+    /** Makes the messages from {@code seqNum} follow the next Logon without a ResendRequest, unless it is 0. */
+    void setNextExpectedSeqNum(long seqNum) {
+        nextExpectedSeqNum = seqNum;
+    }
+
+    /** Continues with the Logon that is about to be stored as {@code logonSeqNum}. */
+    void startAt(long logonSeqNum) {
+        if (reader != null) {
+            // A reset in the middle of a connection is about to overwrite these.
+            appendMessages(reader);
+        }
+        MessageStore store = server.getState(session.getAccount()).getMessageStore();
+        reader = new StoredMessageReader(store, server.getReplica().getOutputLog(), this::schedule);
+        nextSeqNum = logonSeqNum;
+        resendSeqNum = NONE;
+        gapStartSeqNum = NONE;
+    }
+
+    /** Resends the messages from {@code beginSeqNum} to {@code endSeqNum} that have been sent, ahead of new ones. */
+    void resend(long beginSeqNum, long endSeqNum) {
+        long lastSeqNum = Math.min(endSeqNum, nextSeqNum - 1);
+        if (beginSeqNum > lastSeqNum) {
+            return;
+        }
+        finishGap();
+        resendEndSeqNum = resendSeqNum == NONE ? lastSeqNum : Math.max(resendEndSeqNum, lastSeqNum);
+        resendSeqNum = resendSeqNum == NONE ? beginSeqNum : Math.min(resendSeqNum, beginSeqNum);
+        schedule();
+    }
+
+    /** Closes the connection once the messages of all inputs so far are written. */
+    void closeAfterJournaledMessages() {
+        closePosition = server.getReplica().getEndPosition();
+        loop.createTimer(transport::close).schedule(CLOSE_TIMEOUT_NS);
+    }
+
+    void schedule() {
+        if (!scheduled) {
+            scheduled = true;
+            server.schedule(this);
+        }
+    }
+
+    void sendMessages() {
+        scheduled = false;
+        if (reader == null || transport.isClosed()) {
+            return;
+        }
+        if (loop.getNowNs() >= logonDeadlineNs || session.getLink().isLoggedIn()) {
+            logonDeadlineNs = 0;
+            appendMessages(reader);
+            transport.flush();
+        }
+        if (hasUnsentMessages(reader) || (closePosition != Long.MAX_VALUE && transport.getPendingBytes() > 0)) {
+            retryTimer.schedule(RETRY_DELAY_NS);
+        } else if (server.getReplica().getAppliedPosition() > closePosition) {
+            transport.close();
+        }
+    }
+
+    private boolean hasUnsentMessages(StoredMessageReader source) {
+        return resendSeqNum != NONE || source.hasMessage(nextSeqNum);
+    }
+
+    private void appendMessages(StoredMessageReader source) {
+        for (int count = 0; hasUnsentMessages(source) && transport.getPendingBytes() < MAX_PENDING_BYTES; count++) {
+            if (count == MAX_MESSAGES_PER_TURN) {
+                schedule();
+                return;
+            }
+            if (!source.tryRead(resendSeqNum == NONE ? nextSeqNum : resendSeqNum, message)) {
+                return;
+            }
+            lastSentNs = loop.getNowNs();
+            if (resendSeqNum == NONE) {
+                appendNewMessage();
+            } else {
+                appendResentMessage();
+            }
+        }
+    }
+
+    private void appendNewMessage() {
+        transport.append(formatter.format(target, nextSeqNum++, message, MessageFormatter.NOT_RESENT));
+        server.getCounters().sentCount++;
+        if (nextExpectedSeqNum != NONE) {
+            // A member that expects the Logon itself has missed nothing.
+            if (nextExpectedSeqNum < nextSeqNum - 1) {
+                resend(nextExpectedSeqNum, Long.MAX_VALUE);
+            }
+            nextExpectedSeqNum = NONE;
+        }
+    }
+
+    private void appendResentMessage() {
+        if (formatter.isResendable(message)) {
+            finishGap();
+            transport.append(
+                    formatter.format(target, resendSeqNum, message, StoredMessageReader.getTimestampNs(message)));
+            server.getCounters().resentCount++;
+        } else if (gapStartSeqNum == NONE) {
+            gapStartSeqNum = resendSeqNum;
+        }
+        if (++resendSeqNum > resendEndSeqNum) {
+            finishGap();
+            resendSeqNum = NONE;
+        }
+    }
+
+    private void finishGap() {
+        if (gapStartSeqNum != NONE) {
+            transport.append(formatter.formatGapFill(target, gapStartSeqNum, resendSeqNum));
+            gapStartSeqNum = NONE;
+        }
+    }
+}

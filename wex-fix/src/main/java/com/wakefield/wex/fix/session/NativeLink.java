@@ -1,0 +1,209 @@
+package com.wakefield.wex.fix.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Timer;
+import java.util.BitSet;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One FIX session's login at an order gateway. It journals every report, and stays open while the member is away.
+ *
+ * <p>It differs from the client library's session in two ways. Each login number comes from the journal, so a deposed
+ * primary can never log in again. And only cancels are resent: an order that an earlier login left unanswered gets busy
+ * once the replay shows that it had no effect, instead of trading late.
+ */
+final class NativeLink implements ConnectionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(NativeLink.class);
+
+    /**
+     * The FIX gateway cancels on disconnect itself. The partitions do so this much later, in case its shard is down.
+     */
+    private static final int CANCEL_ON_DISCONNECT_MARGIN_MS = 5_000;
+
+    private static final ConnectionOptions OPTIONS =
+            new ConnectionOptions(32 * 1024, 64 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
+    private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(1);
+    private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
+    private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
+
+    private final SessionServer server;
+    private final Account account;
+    private final Timer retryTimer;
+    private final Timer readTimer;
+    private final int maxBacklogBytes;
+    private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
+    private final ReportDecoder report = new ReportDecoder();
+    private final long[] replayEndsByPartition;
+    private final BitSet replayingPartitions = new BitSet();
+    private @Nullable Connection connection;
+    private long gatewayIndex;
+    private long retryDelayNs = MIN_RETRY_DELAY_NS;
+    private long firstRequestId;
+    private int usedLoginNumber;
+    private boolean loggedIn;
+
+    NativeLink(SessionServer server, Account account) {
+        this.server = server;
+        this.account = account;
+        this.retryTimer = server.getLoop().createTimer(this::logIn);
+        this.readTimer = server.getLoop().createTimer(this::updateReading);
+        // A drop copy may replay a whole day, which must not fill the window that orders need.
+        this.maxBacklogBytes =
+                account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : InputWriter.WINDOW_BYTES / 4;
+        this.replayEndsByPartition = new long[server.getDirectory().getPartitionCount()];
+        // A member's sessions share a gateway, because each gateway counts its rate limit separately.
+        this.gatewayIndex = server.getDirectory().getRules(account).getMemberId();
+    }
+
+    boolean isLoggedIn() {
+        return loggedIn;
+    }
+
+    /** Ends any current login and requests the number for the next one. */
+    void logIn() {
+        close();
+        server.getInputs().appendLink(account.session(), usedLoginNumber);
+    }
+
+    /** Call this when the login number is applied. */
+    void connect() {
+        close();
+        FixDirectory directory = server.getDirectory();
+        connection = server.getLoop()
+                .connect(directory.getGateway(gatewayIndex), OPTIONS, directory.getNativeCredentials(account), this);
+    }
+
+    void send(RequestDecoder request) {
+        if (loggedIn) {
+            Requests.copy(
+                    request, requireNonNull(connection).append(requestEncoder).request());
+        }
+    }
+
+    void close() {
+        loggedIn = false;
+        retryTimer.cancel();
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        SessionState state = server.getState(account);
+        state.getStreamPositions().appendResumeMessages(opened);
+        int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
+                ? CancelOnDisconnect.OFF
+                : Math.min(
+                        state.getCancelOnDisconnectMs() + CANCEL_ON_DISCONNECT_MARGIN_MS,
+                        CancelOnDisconnect.MAX_GRACE_PERIOD_MS);
+        LoginEncoder login = new LoginEncoder();
+        DirectBuffer frame = CancelOnDisconnect.allocateLogin(login, gracePeriodMs);
+        login.tradingDay(server.getDirectory().getTradingDay())
+                .loginNumber(state.getLoginNumber())
+                .replayStart(ReplayStart.START_OF_DAY);
+        opened.appendFrames(frame, 0, frame.capacity());
+        replayingPartitions.set(
+                0, replayEndsByPartition.length, account.protocol().isTrading());
+    }
+
+    @Override
+    public void onFrame(Connection source, Frame frame) {
+        switch (frame.getType()) {
+            case ReportDecoder.TEMPLATE_ID -> onReport(frame);
+            case StreamOpenedDecoder.TEMPLATE_ID -> {
+                StreamOpenedDecoder stream = frame.decode(new StreamOpenedDecoder());
+                replayEndsByPartition[stream.partition()] = stream.lastReportSequence();
+                advanceReplay(stream.partition(), stream.nextReportSequence() - 1);
+            }
+            case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
+            case LoginRejectedDecoder.TEMPLATE_ID ->
+                usedLoginNumber = frame.decode(new LoginRejectedDecoder()).loginNumber();
+            default -> throw frame.createUnexpectedTypeException();
+        }
+    }
+
+    @Override
+    public void onClose(Connection closed, DisconnectReason reason, String message) {
+        if (closed != connection) {
+            return;
+        }
+        close();
+        if (retryDelayNs < MAX_RETRY_DELAY_NS && 2 * retryDelayNs >= MAX_RETRY_DELAY_NS) {
+            LOG.warn("{} cannot log in at an order gateway: {}", account.credentials(), message);
+        }
+        gatewayIndex++;
+        retryTimer.schedule(retryDelayNs);
+        retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+    }
+
+    private void onReport(Frame frame) {
+        frame.decode(report);
+        server.getInputs().appendReport(account.session(), frame);
+        if (report.reportSequence() != 0) {
+            advanceReplay(report.partition(), report.reportSequence());
+        }
+        updateReading();
+    }
+
+    private void onLoginAccepted() {
+        loggedIn = true;
+        retryDelayNs = MIN_RETRY_DELAY_NS;
+        SessionState state = server.getState(account);
+        firstRequestId = state.getNextRequestId();
+        state.forEachPendingRequest(request -> {
+            if (Requests.isCancel(request.action())) {
+                send(request);
+            }
+        });
+        finishReplayIfComplete();
+        server.onMessage(state);
+    }
+
+    private void advanceReplay(int partition, long reportSequence) {
+        if (replayingPartitions.get(partition) && reportSequence >= replayEndsByPartition[partition]) {
+            replayingPartitions.clear(partition);
+            finishReplayIfComplete();
+        }
+    }
+
+    private void finishReplayIfComplete() {
+        if (loggedIn && replayingPartitions.isEmpty()) {
+            server.getInputs().appendCaughtUp(account.session(), firstRequestId);
+        }
+    }
+
+    private void updateReading() {
+        boolean hasCapacity = server.getInputs().getBacklogBytes() <= maxBacklogBytes;
+        if (connection != null) {
+            connection.setReadEnabled(hasCapacity);
+            if (!hasCapacity) {
+                readTimer.schedule(READ_PAUSE_NS);
+            }
+        }
+    }
+}

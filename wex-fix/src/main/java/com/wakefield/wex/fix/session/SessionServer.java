@@ -1,0 +1,204 @@
+package com.wakefield.wex.fix.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.fix.message.Fields;
+import com.wakefield.wex.fix.message.MessageFormatter;
+import com.wakefield.wex.fix.message.MessageReader;
+import com.wakefield.wex.fix.message.RequestParser;
+import com.wakefield.wex.fix.state.FixState;
+import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.UnauthenticatedConnections;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a shard's FIX sessions while this node is the primary of one epoch. */
+public final class SessionServer implements FixState.Listener, AutoCloseable {
+    private final EventLoop loop;
+    private final Replica<FixState> replica;
+    private final FixState state;
+    private final InputWriter inputs;
+    private final FixCounters counters;
+    private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
+    private final Set<FixConnection> connections = new LinkedHashSet<>();
+    private final UnauthenticatedConnections<FixConnection> unauthenticated =
+            new UnauthenticatedConnections<>(FixConnection::disconnect);
+    private final ArrayDeque<MessageSender> scheduledSenders = new ArrayDeque<>();
+    // All connections share the codecs, which keeps their buffers in the processor's cache.
+    private final MessageFormatter formatter;
+    private final RequestParser requestParser = new RequestParser();
+    private final Fields fields = new Fields();
+    private final MessageReader reader = new MessageReader(this::dispatchMessage);
+    private @Nullable FixConnection readingConnection;
+    private FixDirectory directory;
+
+    /** Call this on becoming the serving primary, when every entry is applied. Starts {@code day} if it is new. */
+    public SessionServer(
+            EventLoop loop, Replica<FixState> replica, FixDirectory directory, FixState.Day day, FixCounters counters) {
+        this.loop = loop;
+        this.replica = replica;
+        this.state = replica.getStateMachine();
+        this.inputs = new InputWriter(replica);
+        this.directory = directory;
+        this.counters = counters;
+        this.formatter = new MessageFormatter(loop.getClock());
+        state.setListener(this);
+        if (state.getDay().tradingDay() == 0) {
+            inputs.appendStartDay(day, loop.getRandom().nextLong());
+        }
+        resumeSessions();
+    }
+
+    public void accept(Socket socket, Optional<SSLContext> tlsContext) {
+        FixConnection connection = new FixConnection(this, socket, tlsContext);
+        connections.add(connection);
+        unauthenticated.add(connection);
+    }
+
+    /** Adopts changed reference data. A session whose account has changed or gone is logged out. */
+    public void setDirectory(FixDirectory newDirectory) {
+        directory = newDirectory;
+        sessions.values().forEach(ActiveSession::checkAccount);
+        resumeSessions();
+    }
+
+    /** Sends the messages of the entries that were just applied, and returns a work count. */
+    public int doWork(long nowNs) {
+        int senderCount = scheduledSenders.size();
+        for (int count = 0; count < senderCount; count++) {
+            scheduledSenders.remove().sendMessages();
+        }
+        return senderCount + inputs.poll(nowNs);
+    }
+
+    /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */
+    @Override
+    public void close() {
+        state.setListener(FixState.NO_LISTENER);
+        List.copyOf(connections).forEach(FixConnection::close);
+        sessions.values().forEach(ActiveSession::close);
+    }
+
+    @Override
+    public void onLogon(SessionState session, long msgSeqNum) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.onLogonApplied(msgSeqNum);
+        }
+    }
+
+    @Override
+    public void onMessage(SessionState session) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.scheduleSending();
+        }
+    }
+
+    @Override
+    public void onRequest(SessionState session, RequestDecoder request) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.getLink().send(request);
+        }
+    }
+
+    @Override
+    public void onLoginNumber(SessionState session) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.getLink().connect();
+        }
+    }
+
+    /** Returns the session of {@code account}, as which {@code connection} has authenticated. */
+    ActiveSession openSession(Account account, FixConnection connection) {
+        unauthenticated.remove(connection);
+        ActiveSession session = sessions.get(account.session());
+        return session == null ? activateSession(account) : session;
+    }
+
+    void removeConnection(FixConnection connection) {
+        connections.remove(connection);
+        unauthenticated.remove(connection);
+    }
+
+    /** Passes each complete message of {@code input} to {@code connection}. */
+    void readMessages(FixConnection connection, ByteBuffer input) {
+        readingConnection = connection;
+        reader.read(input);
+    }
+
+    void schedule(MessageSender sender) {
+        scheduledSenders.add(sender);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    Replica<FixState> getReplica() {
+        return replica;
+    }
+
+    /** Returns the applied state of a session whose creation is applied. */
+    SessionState getState(Account account) {
+        return requireNonNull(state.findSession(account.session()));
+    }
+
+    InputWriter getInputs() {
+        return inputs;
+    }
+
+    FixDirectory getDirectory() {
+        return directory;
+    }
+
+    FixCounters getCounters() {
+        return counters;
+    }
+
+    MessageFormatter getFormatter() {
+        return formatter;
+    }
+
+    RequestParser getRequestParser() {
+        return requestParser;
+    }
+
+    private void dispatchMessage(FIXMessage message) {
+        counters.receivedCount++;
+        requireNonNull(readingConnection).onMessage(fields.wrap(message));
+    }
+
+    /** Creates missing sessions, and activates those that have logged on today, whose orders may still trade. */
+    private void resumeSessions() {
+        for (Account account : directory.getAccounts()) {
+            SessionState session = state.findSession(account.session());
+            if (session == null && directory.isInShard(account)) {
+                inputs.appendAccount(account, directory.getRules(account).getMemberId());
+            } else if (session != null && session.getLoginNumber() > 0 && !sessions.containsKey(account.session())) {
+                activateSession(account);
+            }
+        }
+    }
+
+    private ActiveSession activateSession(Account account) {
+        ActiveSession session = new ActiveSession(this, account, state.findSession(account.session()));
+        sessions.put(account.session(), session);
+        return session;
+    }
+}

@@ -1,0 +1,111 @@
+package com.wakefield.wex.fix.state;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.BitUtil;
+import org.agrona.BufferUtil;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The native memory of a {@link FixState}, so that millions of orders and ClOrdIDs cost the garbage collector nothing.
+ * An address is an offset into a sequence of chunks. It stays valid through a snapshot, which is a copy of the chunks.
+ */
+final class Arena implements AutoCloseable {
+    static final long NULL = 0;
+
+    private static final int CHUNK_LENGTH = 1 << 20;
+
+    private final List<UnsafeBuffer> chunks = new ArrayList<>();
+    private final Long2LongHashMap freeListsByLength = new Long2LongHashMap(NULL);
+    private long endAddress = Long.BYTES;
+
+    /** Returns the address of {@code length} zeroed bytes. */
+    long allocate(int length) {
+        long address = freeListsByLength.remove(length);
+        if (address == NULL) {
+            return extend(BitUtil.align(length, Long.BYTES));
+        }
+        if (getLong(address) != NULL) {
+            freeListsByLength.put(length, getLong(address));
+        }
+        getBuffer(address).setMemory(getOffset(address), length, (byte) 0);
+        return address;
+    }
+
+    void free(long address, int length) {
+        putLong(address, freeListsByLength.put(length, address));
+    }
+
+    UnsafeBuffer getBuffer(long address) {
+        return chunks.get((int) (address / CHUNK_LENGTH));
+    }
+
+    /** Returns the offset of {@code address} in {@link #getBuffer}. */
+    static int getOffset(long address) {
+        return (int) address & (CHUNK_LENGTH - 1);
+    }
+
+    long getLong(long address) {
+        return getBuffer(address).getLong(getOffset(address));
+    }
+
+    void putLong(long address, long value) {
+        getBuffer(address).putLong(getOffset(address), value);
+    }
+
+    long getUsedBytes() {
+        return endAddress;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeLong(endAddress);
+        LongMaps.write(output, freeListsByLength);
+        byte[] bytes = new byte[getUsedLength(0)];
+        for (long address = 0; address < (long) chunks.size() * CHUNK_LENGTH; address += CHUNK_LENGTH) {
+            getBuffer(address).getBytes(0, bytes);
+            output.write(bytes, 0, getUsedLength(address));
+        }
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        endAddress = input.readLong();
+        LongMaps.read(input, freeListsByLength);
+        byte[] bytes = new byte[getUsedLength(0)];
+        for (long address = 0; address + Long.BYTES < endAddress; address += CHUNK_LENGTH) {
+            input.readFully(bytes, 0, getUsedLength(address));
+            addChunk().putBytes(0, bytes, 0, getUsedLength(address));
+        }
+    }
+
+    @Override
+    public void close() {
+        chunks.forEach(BufferUtil::free);
+        chunks.clear();
+    }
+
+    private long extend(int length) {
+        if (getOffset(endAddress) + length > CHUNK_LENGTH) {
+            endAddress += CHUNK_LENGTH - getOffset(endAddress);
+        }
+        if (endAddress / CHUNK_LENGTH == chunks.size()) {
+            addChunk();
+        }
+        endAddress += length;
+        return endAddress - length;
+    }
+
+    private UnsafeBuffer addChunk() {
+        UnsafeBuffer chunk = new UnsafeBuffer(ByteBuffer.allocateDirect(CHUNK_LENGTH));
+        chunks.add(chunk);
+        return chunk;
+    }
+
+    private int getUsedLength(long chunkAddress) {
+        return (int) Math.min(CHUNK_LENGTH, endAddress - chunkAddress);
+    }
+}

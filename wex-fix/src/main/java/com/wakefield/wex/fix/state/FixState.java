@@ -1,0 +1,253 @@
+package com.wakefield.wex.fix.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.SessionMessages;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.FixAccountInputDecoder;
+import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
+import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
+import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
+import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
+import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import com.wakefield.wex.protocol.codec.FixSessionInputDecoder;
+import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
+import com.wakefield.wex.protocol.codec.FixStartDayInputDecoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.replication.StateMachine;
+import com.wakefield.wex.replication.log.FormatVersions;
+import com.wakefield.wex.replication.log.OutputAppender;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a FIX gateway shard. Its journal holds what members sent and what the partitions reported.
+ * Sequence numbers, native IDs and every message to a member are derived from that, so they are the same on each node.
+ */
+public final class FixState implements StateMachine {
+    /** The version of the journal's meaning, of the stored messages and of the snapshot. */
+    public static final int FORMAT_VERSION = 1;
+
+    /** The listener of a node that serves no sessions. */
+    public static final Listener NO_LISTENER = new Listener() {};
+
+    /** Receives the effects of applied inputs. It must not append inputs during a call. */
+    public interface Listener {
+        /** {@code session} is about to store the reply to a Logon as {@code msgSeqNum}. */
+        default void onLogon(SessionState session, long msgSeqNum) {}
+
+        /** {@code session} has stored a message. */
+        default void onMessage(SessionState session) {}
+
+        /** {@code request} has become pending. */
+        default void onRequest(SessionState session, RequestDecoder request) {}
+
+        /** {@code session} has a new native login number. */
+        default void onLoginNumber(SessionState session) {}
+    }
+
+    /** What must not change while a journal is in use. */
+    public record Day(int tradingDay, int shard, int shardCount, int partitionCount, int maxClOrdIdCount) {}
+
+    private final Arena arena = new Arena();
+    private final Int2ObjectHashMap<SessionState> sessionsById = new Int2ObjectHashMap<>();
+    private final List<SessionState> sessions = new ArrayList<>();
+    private final Outbox outbox = new Outbox(this);
+    private final RequestProcessor requests = new RequestProcessor(this, outbox);
+    private final ReportProcessor reports = new ReportProcessor(this, outbox, requests);
+    private final InputHandler inputHandler = this::onInput;
+    private final Frame inputFrame = new Frame();
+    private final Frame payloadFrame = new Frame();
+    private final FixRequestInputDecoder requestInput = new FixRequestInputDecoder();
+    private final FixReportInputDecoder reportInput = new FixReportInputDecoder();
+    private final ReportDecoder report = new ReportDecoder();
+    private Listener listener = NO_LISTENER;
+    private Day day = new Day(0, 0, 0, 0, 0);
+    private long hashSeed;
+    private long stateHash;
+
+    /** Returns the journal's day, whose {@code tradingDay} is 0 until it has started. */
+    public Day getDay() {
+        return day;
+    }
+
+    /** Returns the sessions in the order of their creation. */
+    public List<SessionState> getSessions() {
+        return Collections.unmodifiableList(sessions);
+    }
+
+    public @Nullable SessionState findSession(int session) {
+        return sessionsById.get(session);
+    }
+
+    public long getNativeMemoryBytes() {
+        return arena.getUsedBytes();
+    }
+
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public void apply(LogRecord entry, OutputAppender output) {
+        outbox.startEntry(entry.getTimestampNs(), output);
+        entry.forEachInput(inputFrame, inputHandler);
+        stateHash = LongTable.mixBits(stateHash + outbox.getEntryChecksum());
+    }
+
+    @Override
+    public long getStateHash() {
+        return stateHash;
+    }
+
+    @Override
+    public void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(FORMAT_VERSION);
+        for (int value :
+                new int[] {day.tradingDay, day.shard, day.shardCount, day.partitionCount, day.maxClOrdIdCount}) {
+            output.writeInt(value);
+        }
+        output.writeLong(hashSeed);
+        output.writeLong(stateHash);
+        arena.writeTo(output);
+        output.writeInt(sessions.size());
+        for (SessionState session : sessions) {
+            output.writeInt(session.getSession());
+            output.writeLong(session.getIdentity().memberId());
+            output.writeBoolean(session.getIdentity().isDropCopy());
+            session.writeTo(output);
+        }
+    }
+
+    @Override
+    public void readSnapshot(DataInput input) throws IOException {
+        FormatVersions.check("the FIX gateway snapshot", input.readInt(), FORMAT_VERSION);
+        day = new Day(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readInt());
+        hashSeed = input.readLong();
+        stateHash = input.readLong();
+        arena.readFrom(input);
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            addSession(new SessionState.Identity(input.readInt(), input.readLong(), input.readBoolean()), 0)
+                    .readFrom(input);
+        }
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+
+    Listener getListener() {
+        return listener;
+    }
+
+    private void onInput(long timestampNs, Frame input) {
+        switch (input.getType()) {
+            case FixRequestInputDecoder.TEMPLATE_ID ->
+                requests.onRequest(getSession(input.decode(requestInput).session()), requestInput);
+            case FixReportInputDecoder.TEMPLATE_ID ->
+                reports.onReport(
+                        getSession(input.decode(reportInput).session()),
+                        payloadFrame
+                                .wrap(input.getBuffer(), input.getPayloadOffset(reportInput))
+                                .decode(report));
+            case FixSessionInputDecoder.TEMPLATE_ID -> onSessionInput(input);
+            case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
+            case FixCaughtUpInputDecoder.TEMPLATE_ID -> {
+                FixCaughtUpInputDecoder caughtUp = input.decode(new FixCaughtUpInputDecoder());
+                reports.onCaughtUp(getSession(caughtUp.session()), caughtUp.firstRequestId());
+            }
+            case FixDisconnectInputDecoder.TEMPLATE_ID ->
+                requests.cancelAllOrders(
+                        getSession(input.decode(new FixDisconnectInputDecoder()).session()));
+            case FixAccountInputDecoder.TEMPLATE_ID ->
+                onAccount(input.decode(new FixAccountInputDecoder()), timestampNs);
+            case FixStartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new FixStartDayInputDecoder()));
+            default -> throw input.createUnexpectedTypeException();
+        }
+    }
+
+    private void onSessionInput(Frame frame) {
+        FixSessionInputDecoder input = frame.decode(new FixSessionInputDecoder());
+        SessionState session = getSession(input.session());
+        session.nextInboundSeqNum = input.nextInboundSeqNum();
+        if (frame.getPayloadLength(input) == 0) {
+            return;
+        }
+        payloadFrame.wrap(frame.getBuffer(), frame.getPayloadOffset(input));
+        FixSessionMessageDecoder message = payloadFrame.decode(new FixSessionMessageDecoder());
+        if (message.msgType() == FIX44MsgTypes.Logon) {
+            boolean resetsSeqNum = Booleans.decode(message.resetSeqNum());
+            listener.onLogon(
+                    session, resetsSeqNum ? 1 : session.getMessageStore().getNextSeqNum());
+            if (resetsSeqNum) {
+                session.getMessageStore().resetSeqNum();
+            }
+            session.cancelOnDisconnectMs = message.cancelOnDisconnectMs();
+        }
+        outbox.send(session, payloadFrame);
+    }
+
+    private void onLink(FixLinkInputDecoder input) {
+        SessionState session = getSession(input.session());
+        session.loginNumber = Math.max(session.loginNumber, input.usedLoginNumber()) + 1;
+        listener.onLoginNumber(session);
+    }
+
+    private void onAccount(FixAccountInputDecoder input, long timestampNs) {
+        if (findSession(input.session()) != null) {
+            return;
+        }
+        boolean isDropCopy = Booleans.decode(input.dropCopy());
+        // Starting from the time keeps native order IDs increasing even if all three nodes lose their disks.
+        SessionState session = addSession(
+                new SessionState.Identity(input.session(), input.memberId(), isDropCopy),
+                NANOSECONDS.toMicros(timestampNs) + 1);
+        if (isDropCopy) {
+            // The Logout that refuses a Logon has MsgSeqNum 1, so an initiator may skip that number.
+            outbox.send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
+        }
+    }
+
+    private void onStartDay(FixStartDayInputDecoder input) {
+        FormatVersions.check("the FIX gateway journal", input.formatVersion(), FORMAT_VERSION);
+        day = new Day(
+                input.tradingDay(), input.shard(), input.shardCount(), input.partitionCount(), input.maxClOrdIdCount());
+        hashSeed = input.hashSeed();
+    }
+
+    private SessionState addSession(SessionState.Identity identity, long firstRequestId) {
+        SessionState session = new SessionState(arena, hashSeed, identity, firstRequestId);
+        for (SessionState other : sessions) {
+            addIfDropCopy(session, other);
+            addIfDropCopy(other, session);
+        }
+        sessions.add(session);
+        sessionsById.put(identity.session(), session);
+        return session;
+    }
+
+    private static void addIfDropCopy(SessionState trading, SessionState candidate) {
+        SessionState.Identity source = trading.getIdentity();
+        SessionState.Identity copy = candidate.getIdentity();
+        if (!source.isDropCopy() && copy.isDropCopy() && source.memberId() == copy.memberId()) {
+            trading.dropCopies.add(candidate);
+        }
+    }
+
+    private SessionState getSession(int session) {
+        return requireNonNull(sessionsById.get(session));
+    }
+}

@@ -1,0 +1,120 @@
+package com.wakefield.wex.fix.state;
+
+import com.wakefield.wex.protocol.codec.FixOrderDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.BitUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open and the recently closed orders of one trading session. An order can be found by its first native ID, and by
+ * each ClOrdID that has been given to it: its <i>aliases</i>. A returned {@link Order} is valid until the next call.
+ */
+final class OrderTable {
+    private static final int FIRST_ALIAS_OFFSET = BitUtil.align(FixOrderDecoder.ENCODED_LENGTH, Long.BYTES);
+    private static final int NEXT_CLOSED_OFFSET = FIRST_ALIAS_OFFSET + Long.BYTES;
+    private static final int ORDER_LENGTH = NEXT_CLOSED_OFFSET + Long.BYTES;
+    // An alias is a fingerprint and the address of the order's next alias.
+    private static final int NEXT_ALIAS_OFFSET = Long.BYTES;
+    private static final int ALIAS_LENGTH = 2 * Long.BYTES;
+
+    private final Arena arena;
+    private final int maxClosedCount;
+    private final LongTable addressesByFirstOrderId;
+    private final LongTable addressesByFingerprint;
+    private final Order order = new Order();
+    private long oldestClosedAddress;
+    private long newestClosedAddress;
+    private int closedCount;
+
+    OrderTable(Arena arena, long hashSeed, int maxClosedCount) {
+        this.arena = arena;
+        this.maxClosedCount = maxClosedCount;
+        this.addressesByFirstOrderId = LongTable.createMap(arena, hashSeed);
+        this.addressesByFingerprint = LongTable.createMap(arena, hashSeed);
+    }
+
+    /** Adds an order whose other fields are 0. {@code firstOrderId} is 0 for an order that is not forwarded. */
+    Order addOrder(long firstOrderId) {
+        order.wrap(arena, arena.allocate(ORDER_LENGTH))
+                .update()
+                .firstOrderId(firstOrderId)
+                .orderId(firstOrderId);
+        if (firstOrderId != 0) {
+            addressesByFirstOrderId.put(firstOrderId, order.getAddress());
+        }
+        return order;
+    }
+
+    void addAlias(Order target, long fingerprint) {
+        if (!addressesByFingerprint.contains(fingerprint)) {
+            addressesByFingerprint.put(fingerprint, target.getAddress());
+            long alias = arena.allocate(ALIAS_LENGTH);
+            arena.putLong(alias, fingerprint);
+            arena.putLong(alias + NEXT_ALIAS_OFFSET, arena.getLong(target.getAddress() + FIRST_ALIAS_OFFSET));
+            arena.putLong(target.getAddress() + FIRST_ALIAS_OFFSET, alias);
+        }
+    }
+
+    @Nullable
+    Order findByFirstOrderId(long firstOrderId) {
+        return wrapUnlessNull(addressesByFirstOrderId.get(firstOrderId));
+    }
+
+    @Nullable
+    Order findByFingerprint(long fingerprint) {
+        return wrapUnlessNull(addressesByFingerprint.get(fingerprint));
+    }
+
+    /** Call this once when {@code closedOrder} has closed. Past the limit, the oldest closed order is removed. */
+    void retainClosedOrder(Order closedOrder) {
+        if (closedCount++ == 0) {
+            oldestClosedAddress = closedOrder.getAddress();
+        } else {
+            arena.putLong(newestClosedAddress + NEXT_CLOSED_OFFSET, closedOrder.getAddress());
+        }
+        newestClosedAddress = closedOrder.getAddress();
+        if (closedCount > maxClosedCount) {
+            removeOldestClosedOrder();
+        }
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        addressesByFirstOrderId.writeTo(output);
+        addressesByFingerprint.writeTo(output);
+        output.writeLong(oldestClosedAddress);
+        output.writeLong(newestClosedAddress);
+        output.writeInt(closedCount);
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        addressesByFirstOrderId.readFrom(input);
+        addressesByFingerprint.readFrom(input);
+        oldestClosedAddress = input.readLong();
+        newestClosedAddress = input.readLong();
+        closedCount = input.readInt();
+    }
+
+    private void removeOldestClosedOrder() {
+        long address = oldestClosedAddress;
+        oldestClosedAddress = arena.getLong(address + NEXT_CLOSED_OFFSET);
+        closedCount--;
+        long firstOrderId = order.wrap(arena, address).read().firstOrderId();
+        if (firstOrderId != 0) {
+            addressesByFirstOrderId.remove(firstOrderId);
+        }
+        long alias = arena.getLong(address + FIRST_ALIAS_OFFSET);
+        while (alias != Arena.NULL) {
+            long nextAlias = arena.getLong(alias + NEXT_ALIAS_OFFSET);
+            addressesByFingerprint.remove(arena.getLong(alias));
+            arena.free(alias, ALIAS_LENGTH);
+            alias = nextAlias;
+        }
+        arena.free(address, ORDER_LENGTH);
+    }
+
+    private @Nullable Order wrapUnlessNull(long address) {
+        return address == Arena.NULL ? null : order.wrap(arena, address);
+    }
+}

@@ -1,0 +1,57 @@
+package com.wakefield.wex.fix.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.FixOrderDecoder;
+import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
+import com.wakefield.wex.replication.log.OutputAppender;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the messages that inputs cause, and gives each its MsgSeqNum by storing it. */
+final class Outbox {
+    private final FixState state;
+    private final FixOrderMessageEncoder message = new FixOrderMessageEncoder();
+    private final UnsafeBuffer buffer = Frame.allocate(message);
+    private final Frame frame = new Frame().wrap(buffer, 0);
+    private final CRC32C entryChecksum = new CRC32C();
+    private @Nullable OutputAppender output;
+    private long timestampNs;
+
+    Outbox(FixState state) {
+        this.state = state;
+    }
+
+    void startEntry(long entryTimestampNs, OutputAppender entryOutput) {
+        timestampNs = entryTimestampNs;
+        output = entryOutput;
+        entryChecksum.reset();
+    }
+
+    /** Returns a checksum of the messages of the current entry. */
+    long getEntryChecksum() {
+        return entryChecksum.getValue();
+    }
+
+    /** Starts an order message whose other fields are 0. Finish it with {@link #sendOrderMessage}. */
+    FixOrderMessageEncoder startOrderMessage(char msgType, char subtype) {
+        buffer.setMemory(Frame.HEADER_LENGTH, FixOrderMessageEncoder.BLOCK_LENGTH, (byte) 0);
+        return message.msgType((byte) msgType).subtype((byte) subtype).transactNs(timestampNs);
+    }
+
+    void setOrder(Order order) {
+        buffer.putBytes(
+                message.order().offset(), order.read().buffer(), order.read().offset(), FixOrderDecoder.ENCODED_LENGTH);
+    }
+
+    void sendOrderMessage(SessionState session) {
+        send(session, frame);
+    }
+
+    void send(SessionState session, Frame sentMessage) {
+        session.getMessageStore().append(sentMessage, timestampNs, requireNonNull(output), entryChecksum);
+        state.getListener().onMessage(session);
+    }
+}

@@ -1,0 +1,215 @@
+package com.wakefield.wex.fix.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.message.SessionMessages;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.FixOrderDecoder;
+import com.wakefield.wex.protocol.codec.FixOrderEncoder;
+import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
+import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.Side;
+import org.jspecify.annotations.Nullable;
+
+/** Applies native reports: it updates orders and pending requests, and sends the corresponding FIX messages. */
+final class ReportProcessor {
+    private final FixState state;
+    private final Outbox outbox;
+    private final RequestProcessor requests;
+
+    ReportProcessor(FixState state, Outbox outbox, RequestProcessor requests) {
+        this.state = state;
+        this.outbox = outbox;
+        this.requests = requests;
+    }
+
+    void onReport(SessionState session, ReportDecoder report) {
+        if (report.reportSequence() != 0) {
+            // A login resumes from the applied positions, so it can repeat reports that were not saved yet.
+            if (report.reportSequence() <= session.streamPositions.get(report.session(), report.partition())) {
+                return;
+            }
+            session.streamPositions.set(report.session(), report.partition(), report.reportSequence());
+        }
+        // The second answer to a resent cancel finds no pending request, and neither does any report to a drop copy.
+        FixRequestInputDecoder pending = session.pendingRequests.find(report.requestId());
+        switch (report.reportType()) {
+            case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
+            case NOTICE ->
+                outbox.send(
+                        session,
+                        SessionMessages.createMessage(
+                                FIX44MsgTypes.News,
+                                "partition " + report.partition()
+                                        + " was recovered after a loss of data: reconcile the orders and fills of session "
+                                        + report.session()));
+            default -> {
+                if (pending != null) {
+                    onOtherAnswer(session, report, pending);
+                }
+            }
+        }
+    }
+
+    /**
+     * Refuses the new orders and replaces before {@code firstRequestId} that are still unanswered. Their logins are
+     * fenced and they are never sent again, so they have had no effect and cannot have one.
+     */
+    void onCaughtUp(SessionState session, long firstRequestId) {
+        session.pendingRequests.forEach(pending -> {
+            if (pending.request().requestId() < firstRequestId
+                    && !Requests.isCancel(pending.request().action())) {
+                refuse(session, pending, FixReason.BUSY.getCode());
+            }
+        });
+    }
+
+    private void onEvent(SessionState session, ReportDecoder report, @Nullable FixRequestInputDecoder pending) {
+        OrderTable orders = session.getOrders(report.session());
+        Order order = orders.findByFirstOrderId(report.firstOrderId());
+        if (order == null) {
+            order = addForeignOrder(orders, report);
+        }
+        boolean wasOpen = order.isOpen();
+        FixOrderMessageEncoder message = outbox.startOrderMessage(
+                        FIX44MsgTypes.ExecutionReport, applyEvent(order, report))
+                .transactNs(report.timestampNs())
+                .execSequence(report.reportSequence())
+                .partition(report.partition())
+                .symbolSequence(report.symbolSequence())
+                .matchId(report.matchId())
+                .lastQuantity(report.quantity())
+                .lastPrice(report.price())
+                .liquidity(report.liquidityRaw())
+                .reason(report.reasonRaw())
+                .queuedUs(report.queuedUs());
+        if (pending != null) {
+            if (report.reportType() != ReportType.ACCEPTED) {
+                ClOrdIds.copyIdToOrig(order.read(), message);
+                ClOrdIds.copyId(pending, order.update());
+            }
+            session.pendingRequests.removeSelected();
+        }
+        outbox.setOrder(order);
+        outbox.sendOrderMessage(session);
+        for (int index = 0; index < session.dropCopies.size(); index++) {
+            outbox.sendOrderMessage(session.dropCopies.get(index));
+        }
+        if (wasOpen && !order.isOpen()) {
+            orders.retainClosedOrder(order);
+        }
+    }
+
+    private void onOtherAnswer(SessionState session, ReportDecoder report, FixRequestInputDecoder pending) {
+        switch (report.reportType()) {
+            case MASS_CANCELED -> onMassCanceled(session, report, pending);
+            case REJECTED -> refuse(session, pending, report.reasonRaw());
+            case NOT_OPEN -> refuse(session, pending, FixReason.NOT_OPEN.getCode());
+            default -> {
+                // An order is sent only once, so UNAVAILABLE says as much as BUSY. A resent mass cancel gets DUPLICATE
+                // while its first copy is still running.
+                if (!Requests.isCancel(pending.request().action())) {
+                    refuse(session, pending, FixReason.BUSY.getCode());
+                }
+            }
+        }
+    }
+
+    private void onMassCanceled(SessionState session, ReportDecoder report, FixRequestInputDecoder pending) {
+        int expectedAnswerCount =
+                Requests.isForAllPartitions(pending.request()) ? state.getDay().partitionCount() : 1;
+        if (session.pendingRequests.addMassCancelAnswer(report.quantity()) < expectedAnswerCount) {
+            return;
+        }
+        if (pending.msgType() == FIX44MsgTypes.OrderMassCancelRequest) {
+            requests.startMassCancelReport(pending)
+                    .transactNs(report.timestampNs())
+                    .lastQuantity((int) session.pendingRequests.getCanceledCount());
+            outbox.sendOrderMessage(session);
+        }
+        session.pendingRequests.removeSelected();
+    }
+
+    private void refuse(SessionState session, FixRequestInputDecoder pending, short reason) {
+        RequestDecoder request = pending.request();
+        OrderTable orders = session.getOwnOrders();
+        if (request.action() == Action.ENTER) {
+            Order order = requireNonNull(orders.findByFirstOrderId(request.orderId()));
+            order.update().status((byte) OrdStatusValues.Rejected).leavesQuantity(0);
+            requests.sendReject(session, pending, order, reason);
+            orders.retainClosedOrder(order);
+        } else {
+            requests.sendReject(session, pending, orders.findByFirstOrderId(request.firstOrderId()), reason);
+        }
+        session.pendingRequests.removeSelected();
+    }
+
+    /** Adds an order that did not enter through this session, which is normal for a drop copy. */
+    private static Order addForeignOrder(OrderTable orders, ReportDecoder report) {
+        Order order = orders.addOrder(report.firstOrderId());
+        order.update()
+                .session(report.session())
+                .symbol(report.symbol())
+                .side((byte) (report.side() == Side.BUY ? SideValues.Buy : SideValues.Sell))
+                .status((byte) OrdStatusValues.PendingNew);
+        return order;
+    }
+
+    /** Updates {@code order} and returns the event's ExecType. */
+    private static char applyEvent(Order order, ReportDecoder report) {
+        FixOrderDecoder current = order.read();
+        FixOrderEncoder update = order.update()
+                .orderId(report.orderId())
+                .exchangeOrderId(report.exchangeOrderId())
+                .leavesQuantity(report.leavesQuantity());
+        char execType = switch (report.reportType()) {
+            case ACCEPTED -> {
+                update.firstExchangeOrderId(report.exchangeOrderId())
+                        .quantity(report.quantity())
+                        .price(report.price());
+                yield ExecTypeValues.New;
+            }
+            case REPLACED -> {
+                update.quantity(report.quantity()).price(report.price());
+                yield ExecTypeValues.Replaced;
+            }
+            case FILLED -> {
+                update.filledQuantity(current.filledQuantity() + report.quantity())
+                        .filledNotional(current.filledNotional() + (long) report.quantity() * report.price());
+                yield ExecTypeValues.Trade;
+            }
+            default -> applyCancel(order, report);
+        };
+        update.status((byte) computeStatus(current, execType));
+        return execType;
+    }
+
+    private static char applyCancel(Order order, ReportDecoder report) {
+        if (report.leavesQuantity() == 0) {
+            return report.reason() == Reason.MARKET_CLOSED ? ExecTypeValues.Expired : ExecTypeValues.Canceled;
+        }
+        order.update().quantity(order.read().quantity() - report.quantity());
+        return ExecTypeValues.Restated;
+    }
+
+    private static char computeStatus(FixOrderDecoder order, char execType) {
+        if (order.leavesQuantity() > 0) {
+            return order.filledQuantity() > 0 ? OrdStatusValues.PartiallyFilled : OrdStatusValues.New;
+        }
+        return switch (execType) {
+            case ExecTypeValues.Canceled -> OrdStatusValues.Canceled;
+            case ExecTypeValues.Expired -> OrdStatusValues.Expired;
+            default -> OrdStatusValues.Filled;
+        };
+    }
+}

@@ -1,0 +1,146 @@
+package com.wakefield.wex.fix.state;
+
+import com.wakefield.wex.client.StreamPosition;
+import com.wakefield.wex.client.StreamPositions;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The replicated state of one FIX session. Only {@link FixState} changes it. */
+public final class SessionState {
+    /** How many of a session's closed orders a status request or a late cancel can still find. */
+    public static final int RETAINED_CLOSED_ORDER_COUNT = 4_096;
+
+    /** Bounds the memory of the replaces past the daily limit whose ClOrdID a cancel can name. */
+    static final int MAX_UNRECORDED_ALIAS_COUNT = 1_000_000;
+
+    final ClOrdIdSet usedClOrdIds;
+    final PendingRequests pendingRequests;
+    final List<SessionState> dropCopies = new ArrayList<>();
+    final StreamPositions streamPositions = new StreamPositions();
+    long nextInboundSeqNum = 1;
+    long unrecordedAliasCount;
+    long rejectCount;
+    int loginNumber;
+    int cancelOnDisconnectMs;
+
+    private final Arena arena;
+    private final long hashSeed;
+    private final Identity identity;
+    private final MessageStore messageStore;
+    // A trading session has only its own table. A drop copy has one for each native session that it follows.
+    private final Int2ObjectHashMap<OrderTable> ordersBySession = new Int2ObjectHashMap<>();
+
+    record Identity(int session, long memberId, boolean isDropCopy) {}
+
+    SessionState(Arena arena, long hashSeed, Identity identity, long firstRequestId) {
+        this.arena = arena;
+        this.hashSeed = hashSeed;
+        this.identity = identity;
+        this.usedClOrdIds = new ClOrdIdSet(arena, hashSeed);
+        this.pendingRequests = new PendingRequests(arena, hashSeed, firstRequestId);
+        this.messageStore = new MessageStore(arena, hashSeed);
+    }
+
+    public int getSession() {
+        return identity.session();
+    }
+
+    public long getNextInboundSeqNum() {
+        return nextInboundSeqNum;
+    }
+
+    public MessageStore getMessageStore() {
+        return messageStore;
+    }
+
+    /** Returns the number of the newest native login, or 0 if the session has never logged on. */
+    public int getLoginNumber() {
+        return loginNumber;
+    }
+
+    /** Returns the grace period of the newest Logon, or 0. */
+    public int getCancelOnDisconnectMs() {
+        return cancelOnDisconnectMs;
+    }
+
+    public long getNextRequestId() {
+        return pendingRequests.getNextRequestId();
+    }
+
+    public int getPendingRequestCount() {
+        return pendingRequests.size();
+    }
+
+    /** Passes the unanswered native requests to {@code action}, oldest first. */
+    public void forEachPendingRequest(Consumer<RequestDecoder> action) {
+        pendingRequests.forEach(pending -> action.accept(pending.request()));
+    }
+
+    /** Returns the last applied report of each native stream. */
+    public StreamPositions getStreamPositions() {
+        return streamPositions;
+    }
+
+    Identity getIdentity() {
+        return identity;
+    }
+
+    OrderTable getOrders(int session) {
+        OrderTable orders = ordersBySession.get(session);
+        if (orders == null) {
+            orders = new OrderTable(arena, hashSeed, identity.isDropCopy() ? 0 : RETAINED_CLOSED_ORDER_COUNT);
+            ordersBySession.put(session, orders);
+        }
+        return orders;
+    }
+
+    OrderTable getOwnOrders() {
+        return getOrders(identity.session());
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeLong(nextInboundSeqNum);
+        output.writeLong(unrecordedAliasCount);
+        output.writeLong(rejectCount);
+        output.writeInt(loginNumber);
+        output.writeInt(cancelOnDisconnectMs);
+        usedClOrdIds.writeTo(output);
+        pendingRequests.writeTo(output);
+        messageStore.writeTo(output);
+        List<StreamPosition> positions = streamPositions.toList();
+        output.writeInt(positions.size());
+        for (StreamPosition position : positions) {
+            output.writeInt(position.session());
+            output.writeInt(position.partition());
+            output.writeLong(position.lastReportSequence());
+        }
+        output.writeInt(ordersBySession.size());
+        for (int session : ordersBySession.keySet()) {
+            output.writeInt(session);
+            getOrders(session).writeTo(output);
+        }
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        nextInboundSeqNum = input.readLong();
+        unrecordedAliasCount = input.readLong();
+        rejectCount = input.readLong();
+        loginNumber = input.readInt();
+        cancelOnDisconnectMs = input.readInt();
+        usedClOrdIds.readFrom(input);
+        pendingRequests.readFrom(input);
+        messageStore.readFrom(input);
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            streamPositions.set(input.readInt(), input.readInt(), input.readLong());
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            getOrders(input.readInt()).readFrom(input);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.transport.Node;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+    private static final int MAX_CL_ORD_ID_COUNT = 600;
+
+    private final TestExchange exchange = new TestExchange(1, MAX_CL_ORD_ID_COUNT);
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldExecuteARetryOnceAndReplayTheReportsThatWereLostWithThePrimary() {
+        TestInitiator seller = exchange.logOn("fix-2");
+        seller.enterOrder("11=offer|54=2|38=500");
+        TestInitiator buyer = exchange.logOn("fix-1");
+        buyer.getConnection().setReadEnabled(false);
+        buyer.sendOrder("11=bid");
+        seller.expectMessage("150=F|151=400");
+
+        killAndWipePrimary();
+        buyer.reconnect();
+        buyer.sendLogon("");
+        buyer.expectMessage("35=A|34=4");
+        buyer.sendOrder("11=bid");
+
+        buyer.expectMessage("150=8|103=6|39=2|14=100");
+        buyer.send("35=2|7=2|16=3");
+        buyer.expectMessage("34=2|150=0|11=bid");
+        buyer.expectMessage("34=3|150=F|32=100");
+        buyer.expectSilence();
+    }
+
+    @Test
+    void shouldAnswerBusyForASavedOrderThatNeverReachedAPartitionAndResendACancel() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        NodeConfig primary = exchange.getFixPrimary();
+        for (NodeConfig gateway : exchange.getConfig().getNodes(NodeKind.GATEWAY)) {
+            exchange.getSimulation().getNetwork().partition(primary.host(), gateway.host());
+        }
+        member.sendOrder("11=B");
+        member.send("35=F|11=C|41=A");
+        member.expectSilence();
+
+        exchange.getProcess(primary).pause();
+        member.getConnection().close();
+        exchange.runForMs(500);
+        member.connect(exchange.getFixGateways(Node.Role.BACKUP).get(0));
+        member.sendLogon("789=3");
+
+        member.expectMessage("35=A|34=5");
+        member.expectMessage("150=8|11=B|5002=100");
+        member.expectMessage("150=4|11=C");
+        member.expectMessage("35=4");
+        exchange.getSimulation().getNetwork().heal();
+        exchange.getProcess(primary).resume();
+        exchange.runForMs(3_000);
+        member.send("35=q|11=D|530=7");
+        member.expectMessage("35=r|533=0");
+    }
+
+    @Test
+    void shouldFailOverAtTheDailyLimitUntilEveryDiskIsNewAndStillCancel() {
+        TestInitiator member = exchange.logOn("fix-1");
+        for (int index = 0; index < MAX_CL_ORD_ID_COUNT; index++) {
+            member.enterOrder("11=" + index);
+        }
+
+        exchange.getConfig().getFixGateways(0).forEach(this::killAndWipe);
+        member.reconnect();
+        member.sendLogon("");
+
+        member.expectMessage("35=A|34=" + (MAX_CL_ORD_ID_COUNT + 2));
+        member.sendOrder("11=one more");
+        member.expectMessage("150=8|103=3|5002=104");
+        member.sendOrder("11=0");
+        member.expectMessage("150=8|5002=101");
+        member.sendOrder("35=G|11=replace|41=0");
+        member.expectMessage("35=9|5002=104");
+        member.send("35=F|11=cancel|41=replace");
+        member.expectMessage("150=4|41=0");
+        member.send("35=2|7=2|16=2");
+        member.expectMessage("150=0|11=0|43=Y");
+    }
+
+    @Test
+    void shouldCancelOnDisconnectOnlyAfterTheGracePeriod() {
+        TestInitiator member = exchange.connect("fix-1");
+        member.sendLogon("5006=2000");
+        member.expectMessage("35=A|5006=2000");
+        member.enterOrder("11=A");
+
+        killAndWipePrimary();
+        member.reconnect();
+        member.sendLogon("5006=2000");
+        member.expectMessage("35=A|34=3");
+        exchange.runForMs(8_000);
+        member.expectSilence();
+
+        member.getConnection().close();
+        exchange.runForMs(2_100);
+        member.reconnect();
+        member.sendLogon("789=4");
+        member.expectMessage("35=A|34=5");
+        member.expectMessage("150=4|11=A");
+    }
+
+    @Test
+    void shouldCancelOnDisconnectByTheMembersSettingWhenTheWholeShardIsDown() {
+        exchange.changeConfig(
+                exchange.getConfig().accounts(),
+                List.of(new MemberRules("member-1", 0, 0, 0, SelfTradePrevention.NONE, 500)));
+        List<Reason> reasons = new ArrayList<>();
+        exchange.logInNatively(
+                exchange.getAccount("drop-copy-1").credentials(), report -> reasons.add(report.reason()));
+        exchange.logOn("fix-1").enterOrder("11=A");
+
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getProcess(node).crash());
+        exchange.runForMs(7_000);
+
+        assertThat(reasons).contains(Reason.DISCONNECTED);
+    }
+
+    @Test
+    void shouldHandOverWhenThePrimaryDrains() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        NodeConfig primary = exchange.getFixPrimary();
+
+        exchange.getProcess(primary).execute(exchange.getNode(primary)::startDrain);
+        exchange.waitUntil(exchange.getNode(primary)::isDrained);
+
+        assertThat(exchange.getFixPrimary()).isNotEqualTo(primary);
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A|34=3");
+    }
+
+    private void killAndWipePrimary() {
+        killAndWipe(exchange.getFixPrimary());
+    }
+
+    private void killAndWipe(NodeConfig node) {
+        exchange.getProcess(node).crash();
+        exchange.getDisk(node).wipe();
+        exchange.startNode(node);
+        exchange.waitUntilReady();
+    }
+}

@@ -1,0 +1,176 @@
+package com.wakefield.wex.fix;
+
+import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.client.SessionListener;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.gateway.GatewayNode;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Two partitions, two order gateways and one FIX shard on a simulated network, each node on its own host. */
+final class TestExchange implements AutoCloseable {
+    private static final int TRADING_DAY = 2027_01_08;
+    private static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
+    private static final int TEN_DOLLARS = Prices.parse("10");
+
+    private final Simulation simulation;
+    private final int maxClOrdIdCount;
+    private final Map<NodeConfig, SimulatedProcess> processes = new LinkedHashMap<>();
+    private final Map<NodeConfig, ManagedNode> nodes = new LinkedHashMap<>();
+    private ClusterConfig config;
+
+    TestExchange() {
+        this(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
+    }
+
+    TestExchange(long seed, int maxClOrdIdCount) {
+        this.simulation = new Simulation(seed);
+        this.maxClOrdIdCount = maxClOrdIdCount;
+        List<String> hosts =
+                IntStream.range(0, 11).mapToObj(index -> "host-" + index).toList();
+        ClusterSettings settings = SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0");
+        config = new ClusterConfig(
+                TRADING_DAY,
+                SettingsTable.replaceValue(settings, "snapshot_interval_bytes", "50000"),
+                NodePlanner.planNodes(new NodeCounts(2, 2, 0, List.of(), 1), hosts, 9000),
+                List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
+                Accounts.generate(2, simulation.getRandom()),
+                "secret");
+        config.nodes().forEach(this::startNode);
+        waitUntilReady();
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    ClusterConfig getConfig() {
+        return config;
+    }
+
+    void changeConfig(List<Account> accounts, List<MemberRules> members) {
+        config = new ClusterConfig(
+                TRADING_DAY,
+                config.settings(),
+                config.nodes(),
+                config.listings(),
+                accounts,
+                config.clusterSecret(),
+                config.tls(),
+                members);
+        nodes.forEach((nodeConfig, node) -> getProcess(nodeConfig).execute(() -> node.onConfigChange(config)));
+        runForMs(10);
+    }
+
+    void startNode(NodeConfig nodeConfig) {
+        SimulatedProcess process = simulation.startProcess(nodeConfig.host());
+        EventLoop loop = process.getLoop();
+        ManagedNode node = switch (nodeConfig.kind()) {
+            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
+            case FIX_GATEWAY ->
+                new FixGatewayNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES, maxClOrdIdCount);
+            default -> new ReplicaNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES);
+        };
+        process.addExitHook(node::close);
+        processes.put(nodeConfig, process);
+        nodes.put(nodeConfig, node);
+    }
+
+    Node getNode(NodeConfig node) {
+        return nodes.get(node);
+    }
+
+    SimulatedProcess getProcess(NodeConfig node) {
+        return processes.get(node);
+    }
+
+    SimulatedDisk getDisk(NodeConfig node) {
+        return simulation.getHost(node.host()).getDisk("data");
+    }
+
+    List<NodeConfig> getFixGateways(Node.Role role) {
+        return config.getFixGateways(0).stream()
+                .filter(node -> getProcess(node).isAlive() && getNode(node).getRole() == role)
+                .toList();
+    }
+
+    NodeConfig getFixPrimary() {
+        return getFixGateways(Node.Role.PRIMARY).get(0);
+    }
+
+    Account getAccount(String username) {
+        return config.accounts().stream()
+                .filter(account -> account.credentials().username().equals(username))
+                .findAny()
+                .orElseThrow();
+    }
+
+    /** Connects to the primary, without logging on. */
+    TestInitiator connect(String username) {
+        TestInitiator initiator = new TestInitiator(this, getAccount(username).credentials());
+        initiator.connect(getFixPrimary());
+        return initiator;
+    }
+
+    TestInitiator logOn(String username) {
+        TestInitiator initiator = connect(username);
+        initiator.sendLogon("");
+        initiator.expectMessage("35=A");
+        return initiator;
+    }
+
+    TradingSession logInNatively(Credentials credentials, SessionListener listener) {
+        List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
+                .map(gateway -> gateway.getEndpoint(Service.ORDER))
+                .toList();
+        return new TradingSession(
+                simulation.startProcess("native-member").getLoop(),
+                new SessionOptions(gateways, credentials, TRADING_DAY),
+                listener);
+    }
+
+    void waitUntilReady() {
+        waitUntil(() -> nodes.values().stream().allMatch(Node::isReady)
+                && getFixGateways(Node.Role.PRIMARY).size() == 1);
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        simulation.runUntil(condition, Duration.ofSeconds(60));
+    }
+
+    void runForMs(long durationMs) {
+        simulation.runFor(Duration.ofMillis(durationMs));
+    }
+
+    @Override
+    public void close() {
+        simulation.close();
+    }
+}

@@ -1,0 +1,143 @@
+package com.wakefield.wex.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.ByteConnection;
+import com.wakefield.wex.transport.Credentials;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A scripted initiator. It numbers what it sends and validates what it receives, and does nothing else by itself. */
+class TestInitiator {
+    private static final Pattern TRAILER = Pattern.compile("\00110=\\d{3}\001");
+    private static final DateTimeFormatter TIMESTAMP =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSSSSS").withZone(ZoneOffset.UTC);
+
+    final TestExchange exchange;
+    final SimulatedProcess process;
+    long nextSeqNum = 1;
+
+    private final Credentials credentials;
+    private final Queue<Map<Integer, String>> unreadMessages = new ArrayDeque<>();
+    private @Nullable ByteConnection connection;
+
+    TestInitiator(TestExchange exchange, Credentials credentials) {
+        this.exchange = exchange;
+        this.credentials = credentials;
+        this.process = exchange.getSimulation().startProcess(credentials.username());
+    }
+
+    void connect(NodeConfig node) {
+        connection = new ByteConnection(
+                process.getLoop().getNetwork().connect(node.getEndpoint(Service.FIX)), new InputHandler());
+    }
+
+    ByteConnection getConnection() {
+        return requireNonNull(connection);
+    }
+
+    void sendLogon(String extraFields) {
+        send("35=A|98=0|108=30|554=" + credentials.password() + "|" + extraFields);
+    }
+
+    /**
+     * Sends a message with a valid header, whose fields {@code text} can override. Without tag 34 it takes a number.
+     */
+    void send(String text) {
+        Map<Integer, String> fields =
+                FixText.parseFields("35=|49=" + credentials.username() + "|56=WEX|52=" + formatNow());
+        fields.putAll(FixText.parseFields(text));
+        fields.computeIfAbsent(FIX44Tags.MsgSeqNum, tag -> Long.toString(nextSeqNum++));
+        StringBuilder body = new StringBuilder();
+        fields.forEach(
+                (tag, value) -> body.append(tag).append('=').append(value).append('|'));
+        sendBytes(FixText.frameBody(body.toString()));
+    }
+
+    void resend(long seqNum, String text) {
+        send(text + "|34=" + seqNum + "|43=Y|122=" + formatNow());
+    }
+
+    /** Sends a day limit order to buy 100 ACME at $10, as far as {@code fields} says nothing else. */
+    void sendOrder(String fields) {
+        send(formatOrder(fields));
+    }
+
+    void enterOrder(String fields) {
+        sendOrder(fields);
+        expectMessage("35=8|150=0");
+    }
+
+    static String formatOrder(String fields) {
+        return "35=D|55=ACME|54=1|38=100|40=2|44=10|" + fields;
+    }
+
+    void sendBytes(String text) {
+        getConnection().appendBytes(ISO_8859_1.encode(text));
+        getConnection().flush();
+    }
+
+    /** Waits for the next message, which must have the {@code expected} fields. */
+    Map<Integer, String> expectMessage(String expected) {
+        exchange.waitUntil(() -> !unreadMessages.isEmpty());
+        Map<Integer, String> message = unreadMessages.remove();
+        assertThat(message).containsAllEntriesOf(FixText.parseFields(expected));
+        return message;
+    }
+
+    void expectLogout(String expectedText) {
+        assertThat(expectMessage("35=5").get(FIX44Tags.Text)).contains(expectedText);
+        exchange.waitUntil(getConnection()::isClosed);
+    }
+
+    void expectSilence() {
+        exchange.runForMs(100);
+        assertThat(unreadMessages).isEmpty();
+    }
+
+    void reconnect() {
+        getConnection().close();
+        exchange.runForMs(5);
+        connect(exchange.getFixPrimary());
+    }
+
+    void onMessage(Map<Integer, String> message) {
+        unreadMessages.add(message);
+    }
+
+    private String formatNow() {
+        return TIMESTAMP.format(
+                Instant.EPOCH.plusNanos(process.getLoop().getClock().getWallClockNs()));
+    }
+
+    private final class InputHandler implements ByteConnection.Handler {
+        @Override
+        public void onInput(ByteBuffer input) {
+            String text = ISO_8859_1.decode(input.duplicate()).toString();
+            Matcher trailer = TRAILER.matcher(text);
+            while (trailer.find()) {
+                String message = text.substring(input.position(), trailer.end());
+                input.position(trailer.end());
+                FixText.validateMessage(message);
+                onMessage(FixText.parseFields(message));
+            }
+        }
+
+        @Override
+        public void onClose() {}
+    }
+}

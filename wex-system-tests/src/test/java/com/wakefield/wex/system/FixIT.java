@@ -1,0 +1,236 @@
+package com.wakefield.wex.system;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.paritytrading.philadelphia.FIXConfig;
+import com.paritytrading.philadelphia.FIXConnection;
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXVersion;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.message.WexTags;
+import com.wakefield.wex.testsupport.TestCertificate;
+import com.wakefield.wex.transport.Endpoint;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import quickfix.ConfigError;
+import quickfix.field.ClOrdID;
+import quickfix.field.CumQty;
+import quickfix.field.ExecID;
+import quickfix.field.ExecType;
+import quickfix.field.SecondaryExecID;
+import quickfix.field.Side;
+
+// QuickFIX/J keeps its sessions in a static table, by CompID.
+@Execution(ExecutionMode.SAME_THREAD)
+class FixIT extends SystemTestBase {
+    private static final String START_COMMAND =
+            "cluster start --dir D --partitions 1 --gateways 1 --publishers 0 --relays 0 --sessions 2";
+
+    @Test
+    void shouldDeliverEachFillOnceToQuickFixThroughAPrimaryKillAndAWipedFixGateway()
+            throws ConfigError, InterruptedException {
+        runWex(START_COMMAND + allocatePorts());
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+        try (QuickFixMember buyer = logOn("fix-1");
+                QuickFixMember seller = logOn("fix-2", "DataDictionary=FIX44.xml", "ValidateUserDefinedFields=N");
+                QuickFixMember dropCopy = logOn("fix-drop-copy-1")) {
+            seller.sendOrder("offer", Side.SELL, 10_000_000);
+            WexProcess.waitUntil("the offer", () -> countReports(seller, ExecType.NEW) == 1);
+            AtomicInteger sentCount = new AtomicInteger();
+            Future<?> sending = executor.scheduleWithFixedDelay(
+                    () -> buyer.sendOrder("bid-" + sentCount.incrementAndGet(), Side.BUY, 1), 0, 5, MILLISECONDS);
+
+            waitForMoreFills(buyer);
+            killNodes(findPrimary("replica"));
+            waitForMoreFills(buyer);
+            for (int round = 0; round < 2; round++) {
+                List<JsonNode> fixPrimary = findPrimary("fix-gateway");
+                killNodes(fixPrimary);
+                IoUtil.delete(new File(fixPrimary.get(0).get("data_dir").asText()), false);
+                waitForMoreFills(buyer);
+                runWex("cluster start --dir D");
+            }
+            assertThat(sending.cancel(false)).isTrue();
+            executor.shutdown();
+            assertThat(executor.awaitTermination(1, MINUTES)).isTrue();
+
+            verifyFills(buyer, seller, dropCopy, sentCount.get());
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    @Test
+    void shouldTradeWithPhiladelphiaAtEveryEndpoint() throws IOException {
+        runWex(START_COMMAND + allocatePorts());
+        List<JsonNode> gateways = findNodes(hasField("kind", "fix-gateway"));
+        assertThat(gateways).hasSize(3);
+
+        for (JsonNode gateway : gateways) {
+            assertThat(crossOrdersWithPhiladelphia(
+                            Endpoint.parse(gateway.at("/endpoints/fix").asText())))
+                    .containsExactly("A", "0", "0", "F", "F", "5");
+        }
+    }
+
+    @Test
+    void shouldTradeOverTlsAtEveryEndpoint() throws IOException, GeneralSecurityException, ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        runWex("cluster stop --dir D");
+        TestCertificate certificate = TestCertificate.generate(workingDirectory);
+        Path clusterFile = workingDirectory.resolve("D/cluster.toml");
+        Files.writeString(clusterFile, TextFiles.read(clusterFile) + certificate.formatTable("fix"));
+        runWex("cluster start --dir D");
+        String[] settings = {
+            "SocketUseSSL=Y", "SocketTrustStore=" + writeTrustStore(certificate), "SocketTrustStorePassword=public"
+        };
+
+        for (Endpoint endpoint : loadConfig().getFixEndpoints(findAccount("fix-1"))) {
+            try (QuickFixMember member = new QuickFixMember(
+                    workingDirectory, findAccount("fix-1"), Collections.nCopies(3, endpoint), settings)) {
+                member.sendOrder(endpoint.toString(), Side.BUY, 1);
+                WexProcess.waitUntil("the acceptance", () -> countReports(member, ExecType.NEW) > 0);
+                assertThat(member.listValues(ExecType.NEW, ClOrdID.FIELD)).containsExactly(endpoint.toString());
+            }
+        }
+    }
+
+    private static void verifyFills(
+            QuickFixMember buyer, QuickFixMember seller, QuickFixMember dropCopy, int sentCount) {
+        WexProcess.waitUntil(
+                "all answers",
+                () -> countReports(buyer, ExecType.TRADE) + countReports(buyer, ExecType.REJECTED) >= sentCount);
+        int fillCount = countReports(buyer, ExecType.TRADE);
+        for (QuickFixMember member : List.of(buyer, seller, dropCopy)) {
+            WexProcess.waitUntil("all fills", () -> countReports(member, ExecType.TRADE) >= fillCount);
+            assertThat(member.getRejectsAndResets()).isEmpty();
+        }
+        assertThat(buyer.listValues(ExecType.REJECTED, WexTags.REASON_CODE))
+                .hasSize(sentCount - fillCount)
+                .allMatch(Short.toString(FixReason.BUSY.getCode())::equals);
+        assertThat(buyer.listValues(ExecType.TRADE, ClOrdID.FIELD))
+                .doesNotHaveDuplicates()
+                .isEqualTo(buyer.listValues(ExecType.NEW, ClOrdID.FIELD));
+        assertThat(seller.listValues(ExecType.TRADE, SecondaryExecID.FIELD))
+                .isEqualTo(buyer.listValues(ExecType.TRADE, SecondaryExecID.FIELD));
+        assertThat(seller.listValues(ExecType.TRADE, CumQty.FIELD)).endsWith(Integer.toString(fillCount));
+        assertThat(dropCopy.listValues(ExecType.TRADE, ExecID.FIELD))
+                .isEqualTo(buyer.listValues(ExecType.TRADE, ExecID.FIELD));
+    }
+
+    /** Returns the ExecType, or else the MsgType, of each message received. */
+    private List<String> crossOrdersWithPhiladelphia(Endpoint endpoint) throws IOException {
+        List<String> types = new ArrayList<>();
+        FIXConfig config = FIXConfig.newBuilder()
+                .setVersion(FIXVersion.FIX_4_4)
+                .setSenderCompID("fix-1")
+                .setTargetCompID("WEX")
+                .build();
+        try (SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()))) {
+            FIXConnection connection = new FIXConnection(
+                    channel,
+                    config,
+                    received -> types.add(
+                            Objects.requireNonNullElse(received.valueOf(ExecType.FIELD), received.getMsgType())
+                                    .toString()),
+                    System.currentTimeMillis());
+            String order = "|55=ACME|38=100|40=2|44=10|11=" + endpoint.port();
+            send(
+                    connection,
+                    'A',
+                    "98=0|108=30|141=Y|554="
+                            + findAccount("fix-1").credentials().password());
+            WexProcess.waitUntil("the Logon", () -> connection.receive() < 0 || !types.isEmpty());
+            send(connection, 'D', "54=1" + order + "-bid");
+            send(connection, 'D', "54=2" + order + "-offer");
+            WexProcess.waitUntil("the fills", () -> connection.receive() < 0 || types.size() >= 5);
+            connection.sendLogout();
+            WexProcess.waitUntil("the end of the stream", () -> connection.receive() < 0);
+        }
+        return types;
+    }
+
+    private static void send(FIXConnection connection, char msgType, String fields) throws IOException {
+        FIXMessage message = connection.create();
+        connection.prepare(message, msgType);
+        FIXMessage body = FIXMessage.fromString(fields);
+        for (int index = 0; index < body.getFieldCount(); index++) {
+            message.addField(body.tagAt(index)).setString(body.valueAt(index));
+        }
+        connection.send(message);
+    }
+
+    private Path writeTrustStore(TestCertificate certificate) throws IOException, GeneralSecurityException {
+        Path file = workingDirectory.resolve("trusted.jks");
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        try (InputStream input = Files.newInputStream(certificate.certificateFile());
+                OutputStream output = Files.newOutputStream(file)) {
+            store.setCertificateEntry(
+                    "wex", CertificateFactory.getInstance("X.509").generateCertificate(input));
+            store.store(output, "public".toCharArray());
+        }
+        return file;
+    }
+
+    private QuickFixMember logOn(String username, String... extraSettings) throws ConfigError {
+        Account account = findAccount(username);
+        return new QuickFixMember(workingDirectory, account, loadConfig().getFixEndpoints(account), extraSettings);
+    }
+
+    private Account findAccount(String username) {
+        return loadConfig().accounts().stream()
+                .filter(account -> account.credentials().username().equals(username))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private ClusterConfig loadConfig() {
+        return ClusterDirectory.load(workingDirectory.resolve("D"));
+    }
+
+    private List<JsonNode> findPrimary(String kind) {
+        List<JsonNode> primaries = new ArrayList<>();
+        WexProcess.waitUntil(
+                "a primary",
+                () -> primaries.addAll(findNodes(hasField("kind", kind).and(hasField("role", "primary")))));
+        return primaries.subList(0, 1);
+    }
+
+    private static void waitForMoreFills(QuickFixMember member) {
+        int expectedCount = countReports(member, ExecType.TRADE) + 100;
+        WexProcess.waitUntil("more fills", () -> countReports(member, ExecType.TRADE) >= expectedCount);
+    }
+
+    private static int countReports(QuickFixMember member, char execType) {
+        return member.listValues(execType, ExecID.FIELD).size();
+    }
+}

@@ -1,0 +1,116 @@
+package com.wakefield.wex.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.transport.Endpoint;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import quickfix.ApplicationAdapter;
+import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
+import quickfix.FileLogFactory;
+import quickfix.FileStoreFactory;
+import quickfix.Message;
+import quickfix.Session;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.SocketInitiator;
+import quickfix.field.ClOrdID;
+import quickfix.field.ExecType;
+import quickfix.field.MsgType;
+import quickfix.field.OrdType;
+import quickfix.field.OrderQty;
+import quickfix.field.Price;
+import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.Side;
+import quickfix.field.Symbol;
+import quickfix.field.TransactTime;
+import quickfix.fix44.NewOrderSingle;
+
+/** An unmodified QuickFIX/J initiator with the sample configuration of the documentation. */
+final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
+    private static final Path SAMPLE_DIRECTORY = Path.of("../docs/fix");
+
+    private final List<Message> reports = new CopyOnWriteArrayList<>();
+    private final List<Message> rejectsAndResets = new CopyOnWriteArrayList<>();
+    private final SocketInitiator initiator;
+    private final Session session;
+
+    /** Logs on. {@code extraSettings} are lines that override the sample. */
+    QuickFixMember(Path directory, Account account, List<Endpoint> endpoints, String... extraSettings)
+            throws ConfigError {
+        String text = TextFiles.read(SAMPLE_DIRECTORY.resolve("initiator.cfg"))
+                .replace("fix-1", account.credentials().username())
+                .replace("PASSWORD", account.credentials().password())
+                .replace(
+                        "WEX-FIX44.xml",
+                        SAMPLE_DIRECTORY.resolve("WEX-FIX44.xml").toString())
+                .replace("fix-store", directory.resolve("fix-store").toString());
+        for (int index = 0; index < endpoints.size(); index++) {
+            text = text.replace(
+                    "PORT_" + index, Integer.toString(endpoints.get(index).port()));
+        }
+        text += "FileLogPath=" + directory.resolve("fix-log") + "\n" + String.join("\n", extraSettings) + "\n";
+        SessionSettings settings = new SessionSettings(new ByteArrayInputStream(text.getBytes(UTF_8)));
+        initiator = new SocketInitiator(
+                this,
+                new FileStoreFactory(settings),
+                settings,
+                new FileLogFactory(settings),
+                new DefaultMessageFactory());
+        initiator.start();
+        session = initiator.getManagedSessions().get(0);
+        WexProcess.waitUntil("logon of " + account.credentials(), session::isLoggedOn);
+    }
+
+    /** Sends a limit order for ACME at $10. While disconnected, the engine stores it for a resend. */
+    void sendOrder(String clOrdId, char side, int quantity) {
+        NewOrderSingle order = new NewOrderSingle(
+                new ClOrdID(clOrdId), new Side(side), new TransactTime(), new OrdType(OrdType.LIMIT));
+        order.set(new Symbol("ACME"));
+        order.set(new OrderQty(quantity));
+        order.set(new Price(10));
+        session.send(order);
+    }
+
+    /** Returns field {@code tag} of each execution report of {@code execType}, in the order of delivery. */
+    List<String> listValues(char execType, int tag) {
+        return reports.stream()
+                .filter(report ->
+                        report.getOptionalString(ExecType.FIELD).orElseThrow().charAt(0) == execType)
+                .map(report -> report.getOptionalString(tag).orElseThrow())
+                .toList();
+    }
+
+    /** Returns the Rejects in either direction, and the Logons that reset the sequence numbers. */
+    List<Message> getRejectsAndResets() {
+        return rejectsAndResets;
+    }
+
+    @Override
+    public void fromApp(Message message, SessionID sessionId) {
+        reports.add(message);
+    }
+
+    @Override
+    public void fromAdmin(Message message, SessionID sessionId) {
+        if (message.getHeader().getOptionalString(MsgType.FIELD).orElseThrow().equals(MsgType.REJECT)
+                || message.isSetField(ResetSeqNumFlag.FIELD)) {
+            rejectsAndResets.add(message);
+        }
+    }
+
+    @Override
+    public void toAdmin(Message message, SessionID sessionId) {
+        fromAdmin(message, sessionId);
+    }
+
+    @Override
+    public void close() {
+        initiator.stop();
+    }
+}
