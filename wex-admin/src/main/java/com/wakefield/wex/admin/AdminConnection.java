@@ -35,6 +35,10 @@ public final class AdminConnection implements AutoCloseable {
         return reply.thenApply(json -> JsonRecords.parse(operation.replyType(), json));
     }
 
+    public boolean isClosed() {
+        return connection.isClosed();
+    }
+
     @Override
     public void close() {
         connection.close();

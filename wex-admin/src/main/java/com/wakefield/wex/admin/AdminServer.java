@@ -49,6 +49,11 @@ public final class AdminServer implements Acceptor {
         };
     }
 
+    /** Removes the handlers that run on {@code executor}. Any thread may call this. */
+    public void removeHandlers(Executor executor) {
+        routesByName.values().removeIf(route -> route.executor.equals(executor));
+    }
+
     @Override
     public @Nullable String findPassword(String username) {
         return secretsByUsername.get(username);

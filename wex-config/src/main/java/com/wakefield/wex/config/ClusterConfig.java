@@ -12,7 +12,7 @@ import java.util.Objects;
  * Everything that a node reads from the cluster directory.
  *
  * @param tradingDay YYYYMMDD
- * @param clusterSecret the password of links between nodes
+ * @param clusterSecret the password of links between nodes. It depends on the day, so nodes of two days never connect
  * @param members the rows of members.csv; see {@link #getMemberRules}
  */
 public record ClusterConfig(

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * cluster file, which is all that managing processes needs.
  */
 public record ClusterDirectory(Path path, ClusterFile clusterFile) {
-    private static final String SECRET_FILE_NAME = "cluster.secret";
+    static final String SECRET_FILE_NAME = "cluster.secret";
     private static final String PID_DIRECTORY_NAME = "run";
 
     public ClusterDirectory {
@@ -74,7 +74,7 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 getNodes(),
                 SymbolsFile.readAssigned(path.resolve(SymbolsFile.NAME), partitionCount),
                 accounts,
-                readSecret(),
+                deriveSecret("wex-day-" + clusterFile.tradingDay()),
                 clusterFile.tls(),
                 MembersFile.read(path.resolve(MembersFile.NAME), accounts));
     }
@@ -83,15 +83,12 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
      * Reads the operators. A directory of version 0.1.0 has none and gains one here. That secret is derived from the
      * cluster's, so that every host's copy gains the same.
      */
-    public List<Credentials> loadOperators() {
+    List<Credentials> loadOperators() {
         Path file = path.resolve(OperatorsFile.NAME);
-        return DirectoryLock.callLocked(path, () -> {
-            if (!Files.exists(file)) {
-                writeFirstOperator(HexFormat.of()
-                        .formatHex(Secrets.deriveKey(readSecret(), "wex-first-operator".getBytes(UTF_8))));
-            }
-            return OperatorsFile.read(file);
-        });
+        if (!Files.exists(file)) {
+            writeFirstOperator(deriveSecret("wex-first-operator"));
+        }
+        return OperatorsFile.read(file);
     }
 
     public List<NodeConfig> getNodes() {
@@ -104,6 +101,16 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     public Path getDataDirectory(NodeConfig node) {
         return getDataRoot().resolve(node.name());
+    }
+
+    /** Returns the cluster directory of an earlier day, with the files that it ended on. */
+    public Path getPastDayDirectory(int tradingDay) {
+        return path.resolve("days").resolve(Integer.toString(tradingDay));
+    }
+
+    /** Returns the parent of the nodes' data directories of an earlier day. */
+    public Path getPastDayDataRoot(int tradingDay) {
+        return getDataRoot().resolve(Integer.toString(tradingDay));
     }
 
     public Path getLogDirectory() {
@@ -127,7 +134,7 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         return path.resolve(PID_DIRECTORY_NAME).resolve(node.name() + ".pid");
     }
 
-    private static void requireClusterFile(Path path) {
+    static void requireClusterFile(Path path) {
         if (!exists(path)) {
             throw new InputException(
                     path.resolve(ClusterFile.NAME),
@@ -149,13 +156,17 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         }
     }
 
-    private String readSecret() {
+    public String readSecret() {
         Path file = path.resolve(SECRET_FILE_NAME);
         try {
             return Secrets.requireMinLength(TextFiles.read(file).strip());
         } catch (IllegalArgumentException e) {
             throw new InputException(file, 1, String.valueOf(e.getMessage()));
         }
+    }
+
+    private String deriveSecret(String purpose) {
+        return HexFormat.of().formatHex(Secrets.deriveKey(readSecret(), purpose.getBytes(UTF_8)));
     }
 
     private void writeFirstOperator(String secret) {

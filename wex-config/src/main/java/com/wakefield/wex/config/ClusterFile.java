@@ -68,6 +68,18 @@ public record ClusterFile(
         TextFiles.write(file, text);
     }
 
+    public ClusterFile withTradingDay(int newTradingDay) {
+        return new ClusterFile(newTradingDay, dataRoot, archiveRoot, settings, nodes, tls);
+    }
+
+    public ClusterFile withDataRoot(Path newDataRoot) {
+        return new ClusterFile(tradingDay, newDataRoot, archiveRoot, settings, nodes, tls);
+    }
+
+    public ClusterFile withNodes(List<NodeConfig> newNodes) {
+        return new ClusterFile(tradingDay, dataRoot, archiveRoot, settings, newNodes, tls);
+    }
+
     /** Returns the node called {@code name}, or throws an IllegalArgumentException. */
     public NodeConfig getNode(String name) {
         return nodes.stream()

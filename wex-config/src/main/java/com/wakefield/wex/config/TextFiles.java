@@ -29,6 +29,15 @@ public final class TextFiles {
         }
     }
 
+    /** Returns the non-negative integer that {@code file} consists of, or throws an {@link InputException}. */
+    public static long readNumber(Path file) {
+        String text = read(file).strip();
+        if (!text.matches("\\d{1,18}")) {
+            throw new InputException(file, 1, "expected a number of at most 18 digits");
+        }
+        return Long.parseLong(text);
+    }
+
     public static void write(Path file, CharSequence text) {
         replaceFile(file, text);
     }

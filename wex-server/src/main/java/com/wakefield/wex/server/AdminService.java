@@ -1,34 +1,81 @@
 package com.wakefield.wex.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.admin.AdminServer;
+import com.wakefield.wex.admin.ConfigService;
 import com.wakefield.wex.admin.OperationRegistry;
-import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a node's {@link AdminServer} on its own thread. */
+/** Runs a node's {@link AdminServer} and {@link ConfigService} on their own thread, for the life of the process. */
 final class AdminService implements AutoCloseable {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
-    private final Thread thread = new Thread(this::runLoop, "admin");
+    private final CompletableFuture<Boolean> synchronization = new CompletableFuture<>();
     private final AdminServer server;
+    private @Nullable ConfigVersion version;
+    private @Nullable Attachment attachment;
     private boolean closed;
 
-    AdminService(ClusterDirectory directory, NodeConfig node) {
+    private record Attachment(Executor executor, Consumer<ConfigVersion> listener) {}
+
+    AdminService(ConfigStore store, NodeConfig node) {
         server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
-        server.setLogins(directory.loadOperators());
-        thread.start();
+        new ConfigService(loop, server, store, node, this::applyVersion);
+        new Thread(this::runLoop, "admin").start();
     }
 
-    /** Returns a registry whose handlers run on {@code nodeLoop}. */
-    OperationRegistry createRegistry(EventLoop nodeLoop) {
-        return server.createRegistry(nodeLoop::execute);
+    /** Returns a future that completes once replicas have confirmed that {@link #getVersion} is current. */
+    CompletableFuture<?> getSynchronization() {
+        return synchronization;
+    }
+
+    synchronized ConfigVersion getVersion() {
+        return requireNonNull(version);
+    }
+
+    /**
+     * Passes the current version and each later one to {@code listener}, on {@code nodeLoop}. Returns a registry whose
+     * handlers run there too.
+     */
+    synchronized OperationRegistry attachLoop(EventLoop nodeLoop, Consumer<ConfigVersion> listener) {
+        ConfigVersion currentVersion = getVersion();
+        nodeLoop.execute(() -> listener.accept(currentVersion));
+        attachment = new Attachment(nodeLoop::execute, listener);
+        return server.createRegistry(attachment.executor);
+    }
+
+    synchronized void detachLoop() {
+        server.removeHandlers(requireNonNull(attachment).executor);
+        attachment = null;
     }
 
     @Override
     public void close() {
         loop.execute(() -> closed = true);
+    }
+
+    private synchronized CompletableFuture<?> applyVersion(ConfigVersion newVersion) {
+        version = newVersion;
+        synchronization.complete(true);
+        Attachment target = attachment;
+        if (target == null) {
+            return synchronization;
+        }
+        CompletableFuture<Boolean> application = new CompletableFuture<>();
+        target.executor.execute(() -> {
+            target.listener.accept(newVersion);
+            application.complete(true);
+        });
+        return application;
     }
 
     private void runLoop() {

@@ -73,6 +73,17 @@ public final class CpuAffinity implements AutoCloseable {
         }
     }
 
+    /** Gives every thread of this process all of its original CPUs again. */
+    void restoreProcess() {
+        if (!allCpus.isEmpty()) {
+            try {
+                runTaskset("-apc", allCpus, "/proc/self");
+            } catch (IOException e) {
+                LOG.warn("cannot restore the CPU affinity: {}", e.getMessage());
+            }
+        }
+    }
+
     /** Releases the claimed CPUs to other processes. */
     @Override
     public synchronized void close() {

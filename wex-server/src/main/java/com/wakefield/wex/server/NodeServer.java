@@ -3,8 +3,11 @@ package com.wakefield.wex.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.fix.FixGatewayNode;
@@ -21,6 +24,7 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
@@ -32,17 +36,22 @@ public final class NodeServer {
     public static final String FATAL_ERROR_PREFIX = "fatal error: ";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-    private static final String DATA_LOCK_FILE_NAME = "node.lock";
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
 
-    private final ClusterDirectory directory;
-    private final NodeConfig nodeConfig;
+    private final ConfigStore store;
+    private final NodeConfig startedNode;
+    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
-    private volatile boolean stopRequested;
 
-    public NodeServer(ClusterDirectory directory, NodeConfig nodeConfig) {
-        this.directory = directory;
-        this.nodeConfig = nodeConfig;
+    /** Changes only on the node's event loop. */
+    private volatile ConfigVersion version;
+
+    private boolean hasDayEnded;
+
+    public NodeServer(ConfigStore store, NodeConfig node) {
+        this.store = store;
+        this.startedNode = node;
+        this.version = store.loadVersion();
     }
 
     /**
@@ -62,12 +71,35 @@ public final class NodeServer {
 
     /** Closes resources only after a clean stop: closing could flush the state of a node with a broken invariant. */
     private void runUntilStopped() throws IOException {
+        String name = startedNode.name();
+        ClusterDirectory directory = version.directory();
+        Path dataDirectory = directory.getDataDirectory(startedNode);
+        PidFile pidFile = PidFile.acquire(directory.getPidFile(startedNode), "node name " + name);
+        PidFile dataLock =
+                PidFile.acquire(dataDirectory.resolve(DataRollover.LOCK_FILE_NAME), "data directory " + dataDirectory);
+        DataRollover.prepareDataDirectory(directory, startedNode);
+        AdminService admin = new AdminService(store, startedNode);
+        CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
+        while (!stopRequest.isDone()) {
+            version = admin.getVersion();
+            DataRollover.prepareDataDirectory(version.directory(), startedNode);
+            Optional<NodeConfig> nodeConfig = findOwnNode();
+            if (nodeConfig.isEmpty()) {
+                LOG.warn("the cluster no longer has a node {} on host {}", name, startedNode.host());
+                break;
+            }
+            hasDayEnded = false;
+            runTradingDay(admin, version.directory(), version.config(), nodeConfig.get());
+        }
+        CloseHelper.closeAll(admin, dataLock, pidFile);
+        LOG.info("stopped {}", name);
+    }
+
+    private void runTradingDay(
+            AdminService admin, ClusterDirectory directory, ClusterConfig config, NodeConfig nodeConfig)
+            throws IOException {
         String name = nodeConfig.name();
         Path dataDirectory = directory.getDataDirectory(nodeConfig);
-        PidFile pidFile = PidFile.acquire(directory.getPidFile(nodeConfig), "node name " + name);
-        PidFile dataLock =
-                PidFile.acquire(dataDirectory.resolve(DATA_LOCK_FILE_NAME), "data directory " + dataDirectory);
-        ClusterConfig config = directory.loadConfig();
         if (nodeConfig.kind().isReplicated()) {
             directory
                     .findArchiveDirectory(nodeConfig)
@@ -77,8 +109,9 @@ public final class NodeServer {
                 config.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
         long spinNs = nodeConfig.kind().isOnOrderPath() ? cpuPlan.spinNs() : 0;
         LOG.info(
-                "starting {}: pid {}, data directory {}, spin {} ns",
+                "starting {} on trading day {}: pid {}, data directory {}, spin {} ns",
                 name,
+                config.tradingDay(),
                 ProcessHandle.current().pid(),
                 dataDirectory,
                 spinNs);
@@ -91,9 +124,10 @@ public final class NodeServer {
         if (config.settings().warmUp() && spinNs > 0) {
             LOG.info("warmed up with {} reports", OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
-        ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config);
-        AdminService admin = new AdminService(directory, nodeConfig);
-        node.registerOperations(admin.createRegistry(loop));
+        ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config, nodeConfig);
+        OperationRegistry registry =
+                admin.attachLoop(loop, newVersion -> applyVersion(node, config.tradingDay(), newVersion));
+        node.registerOperations(registry);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         System.gc();
@@ -101,11 +135,31 @@ public final class NodeServer {
         if (spinNs > 0) {
             affinity.pinCurrentThread();
         }
-        loop.runUntil(() -> stopRequested, spinNs);
-        drainNode(loop, node, spinNs);
+        loop.runUntil(() -> stopRequest.isDone() || hasDayEnded, spinNs);
+        if (!hasDayEnded) {
+            drainNode(loop, node, spinNs);
+        }
 
-        CloseHelper.closeAll(admin, loop, node, healthServer, affinity, dataLock, pidFile);
-        LOG.info("stopped {}", name);
+        admin.detachLoop();
+        CloseHelper.closeAll(loop, node, healthServer, affinity);
+        affinity.restoreProcess();
+    }
+
+    private void applyVersion(ManagedNode node, int tradingDay, ConfigVersion newVersion) {
+        ConfigVersion oldVersion = version;
+        version = newVersion;
+        hasDayEnded =
+                newVersion.config().tradingDay() != tradingDay || findOwnNode().isEmpty();
+        if (!hasDayEnded && newVersion.getRevision() != oldVersion.getRevision()) {
+            node.onConfigChange(newVersion.config());
+        }
+    }
+
+    /** Returns nothing if this node has been removed, or replaced by one on another host. */
+    private Optional<NodeConfig> findOwnNode() {
+        return version.directory().clusterFile().getHostNodes(startedNode.host()).stream()
+                .filter(node -> node.name().equals(startedNode.name()))
+                .findFirst();
     }
 
     private static void drainNode(EventLoop loop, Node node, long spinNs) {
@@ -117,7 +171,7 @@ public final class NodeServer {
         }
     }
 
-    private ManagedNode createNode(EventLoop loop, Disk disk, ClusterConfig config) {
+    private static ManagedNode createNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig nodeConfig) {
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, config, nodeConfig);
             case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
@@ -128,7 +182,7 @@ public final class NodeServer {
     }
 
     private void stopAndWait() {
-        stopRequested = true;
+        stopRequest.complete(true);
         closed.join();
     }
 

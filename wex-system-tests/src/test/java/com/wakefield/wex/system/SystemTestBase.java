@@ -21,7 +21,7 @@ abstract class SystemTestBase {
     static final String SMALL_CLUSTER =
             "--partitions 2 --gateways 2 --fix-shards 0 --publishers 1 --relays 1 --sessions 20";
 
-    private static final int PORTS_PER_CLUSTER = 40;
+    private static final int PORTS_PER_CLUSTER = 100;
     private static final List<Integer> ALLOCATED_BASE_PORTS = new ArrayList<>();
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)

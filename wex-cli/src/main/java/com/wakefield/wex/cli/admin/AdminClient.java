@@ -4,7 +4,9 @@ import com.wakefield.wex.admin.AdminConnection;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.Replies;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.Credentials;
@@ -16,22 +18,42 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Sends an operator's requests to nodes and blocks until they answer. Each request has its own connection. */
 public final class AdminClient implements AutoCloseable {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
-    private final ClusterDirectory directory;
+    private final ConfigClient configClient;
     private final Credentials operator;
     private final Duration timeout;
 
-    public AdminClient(ClusterDirectory directory, Credentials operator, Duration timeout) {
-        this.directory = directory;
+    public AdminClient(ConfigVersion localVersion, Credentials operator, Duration timeout) {
+        this.configClient = new ConfigClient(this, localVersion);
         this.operator = operator;
         this.timeout = timeout;
     }
 
+    /** Returns the local cluster directory, brought up to date from the replicas. */
     public ClusterDirectory getDirectory() {
-        return directory;
+        return configClient.getVersion().directory();
+    }
+
+    /** Returns the cluster's current configuration. */
+    public ClusterConfig getConfig() {
+        return configClient.getVersion().config();
+    }
+
+    /**
+     * Changes the configuration of every node. {@code editor} rewrites files in a temporary copy of the current one.
+     */
+    public Publication publishConfig(Consumer<ClusterDirectory> editor) {
+        return configClient.publishChange(editor);
+    }
+
+    /** Changes the configuration of every node to the files of the local cluster directory. */
+    Publication publishLocalFiles() {
+        return configClient.publishLocalFiles();
     }
 
     public Duration getTimeout() {
@@ -51,6 +73,12 @@ public final class AdminClient implements AutoCloseable {
     /** Sends {@code request} to all of {@code nodes} at once, so that unresponsive ones cost one timeout together. */
     public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
             List<NodeConfig> nodes, Operation<Q, R> operation, Q request) {
+        return callNodesUntil(nodes, operation, request, replies -> false);
+    }
+
+    /** Like {@link #callNodes}, but does not wait for the other nodes once the replies so far are sufficient. */
+    public <Q extends Record, R extends Record> NodeReplies<R> callNodesUntil(
+            List<NodeConfig> nodes, Operation<Q, R> operation, Q request, Predicate<Map<NodeConfig, R>> isSufficient) {
         List<AdminConnection> connections = new ArrayList<>();
         Map<NodeConfig, CompletableFuture<R>> futures = new LinkedHashMap<>();
         for (NodeConfig node : nodes) {
@@ -60,7 +88,10 @@ public final class AdminClient implements AutoCloseable {
         }
         long deadlineNs = loop.getClock().getMonotonicNs() + timeout.toNanos();
         loop.runUntil(
-                () -> loop.getNowNs() > deadlineNs || futures.values().stream().allMatch(CompletableFuture::isDone), 0);
+                () -> loop.getNowNs() > deadlineNs
+                        || futures.values().stream().allMatch(CompletableFuture::isDone)
+                        || isSufficient.test(collectReplies(futures).replies()),
+                0);
         NodeReplies<R> result = collectReplies(futures);
         connections.forEach(AdminConnection::close);
         return result;
@@ -76,7 +107,7 @@ public final class AdminClient implements AutoCloseable {
         Map<NodeConfig, String> failures = new LinkedHashMap<>();
         futures.forEach((node, future) -> {
             if (!future.isDone()) {
-                failures.put(node, "no reply within " + timeout.toSeconds() + " s");
+                failures.put(node, "no reply");
             } else if (future.isCompletedExceptionally()) {
                 failures.put(node, Replies.describeFailure(future));
             } else {

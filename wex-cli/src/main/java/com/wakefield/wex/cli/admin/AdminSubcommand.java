@@ -1,7 +1,8 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.cli.cluster.DirectoryOption;
-import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.OperatorsFile;
 import com.wakefield.wex.transport.Credentials;
@@ -40,9 +41,9 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        ClusterDirectory directory = directoryOption.openDirectory();
+        ConfigVersion version = new ConfigStore(directoryOption.getPath()).loadVersion();
         try (AdminClient client =
-                new AdminClient(directory, selectOperator(directory), Duration.ofSeconds(timeoutSeconds))) {
+                new AdminClient(version, selectOperator(version), Duration.ofSeconds(timeoutSeconds))) {
             runCommand(client);
         }
         return 0;
@@ -59,13 +60,13 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         spec.commandLine().getErr().println(message);
     }
 
-    private Credentials selectOperator(ClusterDirectory directory) {
-        List<Credentials> candidates = directory.loadOperators().stream()
+    private Credentials selectOperator(ConfigVersion version) {
+        List<Credentials> candidates = version.operators().stream()
                 .filter(operator -> operatorName == null || operator.username().equals(operatorName))
                 .toList();
         if (candidates.size() != 1) {
             throw new InputException(
-                    directory.path().resolve(OperatorsFile.NAME),
+                    version.directory().path().resolve(OperatorsFile.NAME),
                     candidates.isEmpty()
                             ? "has no operator '" + operatorName + "'"
                             : "has " + candidates.size() + " operators; select one with --operator");

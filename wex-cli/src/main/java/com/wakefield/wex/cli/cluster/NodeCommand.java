@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.NodeServer;
@@ -77,7 +78,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (exitWithParent) {
             new Thread(NodeCommand::exitAtEndOfInput, "parent-monitor").start();
         }
-        new NodeServer(directory, node).run();
+        new NodeServer(new ConfigStore(directory.path(), this::openDirectory), node).run();
         return 0;
     }
 
@@ -88,10 +89,7 @@ public final class NodeCommand implements Callable<Integer> {
     private ClusterDirectory openDirectory() {
         ClusterFile file = ClusterFile.read(getClusterFilePath());
         Path root = dataRoot == null ? file.dataRoot() : dataRoot.toAbsolutePath();
-        return new ClusterDirectory(
-                directoryOption.getPath(),
-                new ClusterFile(
-                        file.tradingDay(), root, file.archiveRoot(), file.settings(), file.nodes(), file.tls()));
+        return new ClusterDirectory(directoryOption.getPath(), file.withDataRoot(root));
     }
 
     /** Runs until a signal, or fails once every node has exited: one node's failure must not stop its neighbours. */

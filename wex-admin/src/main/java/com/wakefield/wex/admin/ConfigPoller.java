@@ -1,0 +1,109 @@
+package com.wakefield.wex.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the configuration from the replicas of one partition after another until two of them answer, and then keeps
+ * polling those. That is how a node learns of changes made while it was down or unreachable.
+ */
+final class ConfigPoller {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigPoller.class);
+    private static final long POLL_INTERVAL_NS = SECONDS.toNanos(2);
+    private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(20);
+    private static final long WARNING_DELAY_NS = SECONDS.toNanos(10);
+
+    /** Receives the results, on the event loop. */
+    interface Listener {
+        ConfigVersion getVersion();
+
+        void onNewerFiles(ConfigFiles files);
+
+        /** Every change that was complete when the poll began has been delivered. */
+        void onQuorum();
+    }
+
+    private final EventLoop loop;
+    private final Credentials credentials;
+    private final Listener listener;
+    private final Timer timer;
+    private final Map<Endpoint, AdminConnection> connections = new LinkedHashMap<>();
+    private int partition;
+    private long lastQuorumNs;
+    private boolean hasWarned;
+
+    ConfigPoller(EventLoop loop, Credentials credentials, int firstPartition, Listener listener) {
+        this.loop = loop;
+        this.credentials = credentials;
+        this.partition = firstPartition;
+        this.listener = listener;
+        this.lastQuorumNs = loop.getNowNs();
+        this.timer = loop.createTimer(() -> new Poll().sendRequests());
+        timer.schedule(0);
+    }
+
+    private final class Poll {
+        private int replyCount;
+        private int failureCount;
+
+        void sendRequests() {
+            ConfigVersion version = listener.getVersion();
+            partition %= version.config().getPartitionCount();
+            connections.values().removeIf(AdminConnection::isClosed);
+            for (NodeConfig replica : version.config().getReplicas(partition)) {
+                CompletableFuture<ConfigFiles> reply = connections
+                        .computeIfAbsent(
+                                replica.getEndpoint(Service.ADMIN),
+                                endpoint -> new AdminConnection(loop, endpoint, credentials))
+                        .sendRequest(ConfigOperations.READ, new ConfigOperations.Revision(version.getRevision()));
+                Replies.runWhenDone(reply, loop::execute, () -> {
+                    if (reply.isCompletedExceptionally()) {
+                        onFailure(replica.name() + ": " + Replies.describeFailure(reply));
+                    } else {
+                        onReply(reply.join());
+                    }
+                });
+            }
+        }
+
+        private void onReply(ConfigFiles files) {
+            if (files.revision() > listener.getVersion().getRevision()) {
+                listener.onNewerFiles(files);
+            }
+            if (++replyCount == ConfigOperations.QUORUM) {
+                lastQuorumNs = loop.getNowNs();
+                hasWarned = false;
+                timer.schedule(POLL_INTERVAL_NS);
+                listener.onQuorum();
+            }
+        }
+
+        private void onFailure(String cause) {
+            if (++failureCount != ConfigOperations.QUORUM) {
+                return;
+            }
+            long outageNs = loop.getNowNs() - lastQuorumNs;
+            if (outageNs > WARNING_DELAY_NS && !hasWarned) {
+                hasWarned = true;
+                LOG.warn("cannot read the configuration from two replicas of any partition; {}", cause);
+            }
+            connections.values().forEach(AdminConnection::close);
+            partition++;
+            timer.schedule(Math.min(POLL_INTERVAL_NS, MIN_RETRY_DELAY_NS + outageNs / 20));
+        }
+    }
+}

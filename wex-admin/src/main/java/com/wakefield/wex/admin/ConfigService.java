@@ -1,0 +1,152 @@
+package com.wakefield.wex.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.admin.ConfigOperations.Vote;
+import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one node's configuration current, and answers the {@link ConfigOperations}. It runs on the loop of the
+ * {@link AdminServer}, and blocks that loop while it writes files.
+ */
+public final class ConfigService {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigService.class);
+
+    /** What nodes log in as. It is not a valid name of an operator. */
+    private static final String NODE_USERNAME = "@node";
+
+    private final AdminServer server;
+    private final OperationRegistry registry;
+    private final ConfigStore store;
+    private final Credentials nodeCredentials;
+    private final Function<ConfigVersion, CompletableFuture<?>> applier;
+    private ConfigVersion version;
+    private long reservedRevision;
+
+    /** Completes when the node has applied {@link #version}. Null until a quorum has confirmed the first. */
+    private @Nullable CompletableFuture<?> application;
+
+    /**
+     * {@code applier} gets the first version that a quorum has confirmed as current, and then each newer one. Its
+     * future completes once the version is in effect.
+     */
+    public ConfigService(
+            EventLoop loop,
+            AdminServer server,
+            ConfigStore store,
+            NodeConfig node,
+            Function<ConfigVersion, CompletableFuture<?>> applier) {
+        this.server = server;
+        this.registry = server.createRegistry(Runnable::run);
+        this.store = store;
+        this.applier = applier;
+        this.version = store.loadVersion();
+        this.nodeCredentials =
+                new Credentials(NODE_USERNAME, version.directory().readSecret());
+        updateLogins();
+        registry.register(ConfigOperations.READ, (username, known) -> readFiles(username, known.revision()));
+        // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
+        int partition = node.kind() == NodeKind.REPLICA
+                ? node.partition() + 1
+                : loop.getRandom().nextInt(version.config().getPartitionCount());
+        new ConfigPoller(loop, nodeCredentials, partition, new PollListener());
+    }
+
+    private ConfigFiles readFiles(String username, long knownRevision) {
+        if (application == null && !username.equals(NODE_USERNAME)) {
+            // The operator may have been revoked while this node was down.
+            throw new OperationException("the node is starting, and waits for two replicas of any partition");
+        }
+        return version.getRevision() > knownRevision
+                ? version.files()
+                : new ConfigFiles(version.getRevision(), Map.of());
+    }
+
+    private Vote reserveRevision(long revision) {
+        boolean granted = revision > getHighestRevision();
+        if (granted) {
+            reservedRevision = revision;
+        }
+        return new Vote(granted, getHighestRevision());
+    }
+
+    private CompletableFuture<Vote> storeFiles(String operator, ConfigFiles files) {
+        if (files.revision() > version.getRevision()) {
+            installFiles(files, "operator " + operator);
+        }
+        // A restart forgets the reservation, which can only make a change fail.
+        Vote vote = new Vote(reservedRevision == files.revision(), getHighestRevision());
+        return requireNonNull(application).thenApply(applied -> vote);
+    }
+
+    private long getHighestRevision() {
+        return Math.max(reservedRevision, version.getRevision());
+    }
+
+    private void installFiles(ConfigFiles files, String source) {
+        ConfigFiles oldFiles = version.files();
+        try {
+            version = store.installFiles(files);
+        } catch (InputException | UncheckedIOException e) {
+            throw new OperationException("cannot store configuration " + files + ": " + e.getMessage(), e);
+        }
+        LOG.info(
+                "configuration {} from {} changes {}",
+                version.files(),
+                source,
+                version.files().listDifferences(oldFiles));
+        updateLogins();
+        if (application != null) {
+            application = applier.apply(version);
+        }
+    }
+
+    private void updateLogins() {
+        server.setLogins(Stream.concat(version.operators().stream(), Stream.of(nodeCredentials))
+                .toList());
+    }
+
+    private final class PollListener implements ConfigPoller.Listener {
+        @Override
+        public ConfigVersion getVersion() {
+            return version;
+        }
+
+        @Override
+        public void onNewerFiles(ConfigFiles files) {
+            try {
+                installFiles(files, "a replica");
+            } catch (OperationException e) {
+                // A node must not start on outdated files, but a running one keeps trading and tries again.
+                if (application == null) {
+                    throw e;
+                }
+                LOG.error("{}", e.getMessage());
+            }
+        }
+
+        @Override
+        public void onQuorum() {
+            if (application == null) {
+                application = applier.apply(version);
+                registry.register(ConfigOperations.RESERVE, (operator, request) -> reserveRevision(request.revision()));
+                registry.registerAsync(ConfigOperations.STORE, ConfigService.this::storeFiles);
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package com.wakefield.wex.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import com.wakefield.wex.admin.AdminServer;
+import com.wakefield.wex.admin.ConfigOperations;
+import com.wakefield.wex.admin.ConfigService;
+import com.wakefield.wex.cli.cluster.LoopbackPorts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.CredentialsFile;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the admin ports of a cluster of two partitions, each node with its own copy of the cluster directory. */
+class ConfigDistributionTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final String GATEWAY = "gateway-0";
+
+    @TempDir
+    private Path root;
+
+    private final Map<String, TestHost> hostsByName = new LinkedHashMap<>();
+    private ConfigVersion original;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        List<NodeConfig> nodes = NodePlanner.planNodes(
+                new NodeCounts(2, 1, 0, List.of()), List.of("127.0.0.1"), LoopbackPorts.findFreeRange(40));
+        ClusterFile file = new ClusterFile(2027_01_08, ClusterFile.DEFAULT_DATA_ROOT, ClusterSettings.DEFAULTS, nodes);
+        ClusterDirectory.create(root.resolve("original"), file, Listings.generate(2), 1, 1);
+        original = new ConfigStore(root.resolve("original")).loadVersion();
+        for (NodeConfig node : nodes) {
+            copyDirectory(node.name());
+            startHost(node.name());
+        }
+        hostsByName.values().forEach(TestHost::takeVersion);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        hostsByName.values().forEach(TestHost::stopLoop);
+    }
+
+    @Test
+    void shouldApplyAndStoreAChangeOnEveryHost() throws IOException {
+        publishChange("operator", draft -> addListing(draft, "NEW")).requireComplete();
+
+        hostsByName.forEach((name, host) -> {
+            assertThat(listSymbols(host.versions.remove().config())).contains("NEW");
+            assertThat(listSymbols(ClusterDirectory.load(root.resolve(name)))).contains("NEW");
+        });
+        assertThat(Files.getPosixFilePermissions(root.resolve(GATEWAY).resolve(CredentialsFile.NAME)))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void shouldStartANodeWithTheChangesThatItMissedEvenIfAPartitionIsDown() throws IOException {
+        stopHosts(GATEWAY, "replica-0-0");
+        publishChange("operator", draft -> addListing(draft, "NEW")).requireComplete();
+        stopHosts("replica-0-1", "replica-1-0", "replica-1-1", "replica-1-2");
+
+        startHost("replica-0-0");
+
+        assertThat(listSymbols(startHost(GATEWAY).takeVersion().config())).contains("NEW");
+    }
+
+    @Test
+    void shouldKeepAnotherOperatorsChangeWhenTheDirectoryIsOutdated() throws IOException {
+        publishChange("operator-1", draft -> addListing(draft, "FIRST")).requireComplete();
+        publishChange("operator-2", draft -> addListing(draft, "SECOND")).requireComplete();
+
+        assertThat(listSymbols(ClusterDirectory.load(root.resolve(GATEWAY)))).contains("FIRST", "SECOND");
+    }
+
+    @Test
+    void shouldFailAChangeThatAnotherHasOvertaken() throws IOException {
+        Publication publication = publishChange("operator", draft -> {
+            try (AdminClient other =
+                    new AdminClient(original, original.operators().get(0), TIMEOUT)) {
+                other.callNodes(
+                        original.config().nodes(), ConfigOperations.RESERVE, new ConfigOperations.Revision(1L << 50));
+            }
+        });
+
+        assertThatThrownBy(publication::requireComplete).hasMessageContaining("another change ran at the same time");
+        publishChange("operator-2", draft -> {}).requireComplete();
+    }
+
+    @Test
+    void shouldReportAPartitionThatMissedAChangeAndUpdateItWhenItReturns() throws IOException {
+        stopHosts("replica-1-0", "replica-1-1", "replica-1-2");
+
+        Publication publication = publishChange("operator", draft -> addListing(draft, "NEW"));
+
+        assertThat(publication.missedPartitions()).containsExactly(1);
+        assertThat(listSymbols(startHost("replica-1-0").takeVersion().config())).contains("NEW");
+    }
+
+    @Test
+    void shouldNeitherPublishNorOverwriteALocalEditUnasked() throws IOException {
+        Path path = copyDirectory("operator");
+        addListing(ClusterDirectory.open(path), "EDITED");
+
+        try (AdminClient client = createClient(path)) {
+            assertThatThrownBy(() -> client.publishConfig(draft -> {})).hasMessageContaining("symbols.csv: differs");
+            client.publishLocalFiles().requireComplete();
+        }
+
+        assertThat(listSymbols(ClusterDirectory.load(root.resolve(GATEWAY)))).contains("EDITED");
+    }
+
+    private Publication publishChange(String directoryName, Consumer<ClusterDirectory> editor) throws IOException {
+        try (AdminClient client = createClient(copyDirectory(directoryName))) {
+            return client.publishConfig(editor);
+        }
+    }
+
+    private AdminClient createClient(Path path) {
+        return new AdminClient(
+                new ConfigStore(path).loadVersion(), original.operators().get(0), TIMEOUT);
+    }
+
+    private Path copyDirectory(String name) throws IOException {
+        original.files().write(root.resolve(name));
+        Files.copy(root.resolve("original/cluster.secret"), root.resolve(name).resolve("cluster.secret"));
+        return root.resolve(name);
+    }
+
+    private TestHost startHost(String name) {
+        TestHost host = new TestHost(
+                root.resolve(name), original.directory().clusterFile().getNode(name));
+        hostsByName.put(name, host);
+        return host;
+    }
+
+    private void stopHosts(String... names) {
+        Arrays.stream(names).map(hostsByName::remove).forEach(TestHost::stopLoop);
+    }
+
+    private static void addListing(ClusterDirectory directory, String symbol) {
+        List<Listing> listings = new ArrayList<>(directory.loadConfig().listings());
+        listings.add(new Listing(symbol, 10_0000, 1, 0));
+        SymbolsFile.write(directory.path().resolve(SymbolsFile.NAME), listings);
+    }
+
+    private static List<String> listSymbols(ClusterConfig config) {
+        return config.listings().stream().map(Listing::symbol).toList();
+    }
+
+    private static final class TestHost {
+        private final BlockingQueue<ConfigVersion> versions = new LinkedBlockingQueue<>();
+        private final EventLoop loop = new EventLoop(new SystemPlatform());
+        private final CompletableFuture<Void> run;
+        private boolean stopped;
+
+        TestHost(Path path, NodeConfig node) {
+            AdminServer server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
+            new ConfigService(
+                    loop,
+                    server,
+                    new ConfigStore(path),
+                    node,
+                    version -> CompletableFuture.completedFuture(versions.add(version)));
+            run = CompletableFuture.runAsync(() -> loop.runUntil(() -> stopped, 0), task -> new Thread(task).start());
+        }
+
+        ConfigVersion takeVersion() {
+            return assertTimeoutPreemptively(TIMEOUT, () -> versions.take());
+        }
+
+        void stopLoop() {
+            loop.execute(() -> stopped = true);
+            run.join();
+            loop.close();
+        }
+    }
+}

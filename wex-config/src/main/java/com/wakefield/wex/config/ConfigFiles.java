@@ -1,0 +1,71 @@
+package com.wakefield.wex.config;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The text of the files that every host of a cluster has in common, apart from the cluster secret.
+ *
+ * @param revision 0 in a new cluster. Each change has a higher one: its time in milliseconds, if clocks allow
+ */
+public record ConfigFiles(long revision, Map<String, String> textsByName) {
+    static final List<String> NAMES =
+            List.of(SymbolsFile.NAME, CredentialsFile.NAME, MembersFile.NAME, OperatorsFile.NAME, ClusterFile.NAME);
+    static final String REVISION_FILE_NAME = "config.revision";
+
+    private static final Set<String> SECRET_NAMES = Set.of(CredentialsFile.NAME, OperatorsFile.NAME);
+
+    public ConfigFiles {
+        textsByName = Map.copyOf(textsByName);
+    }
+
+    /** Returns the names of the files that differ in {@code other}. */
+    public List<String> listDifferences(ConfigFiles other) {
+        return NAMES.stream()
+                .filter(name -> !Objects.equals(textsByName.get(name), other.textsByName.get(name)))
+                .toList();
+    }
+
+    /** Leaves out the texts, which contain passwords. */
+    @Override
+    public String toString() {
+        return "revision " + revision;
+    }
+
+    static ConfigFiles read(Path directory) {
+        return new ConfigFiles(
+                readRevision(directory),
+                NAMES.stream()
+                        .filter(name -> Files.exists(directory.resolve(name)))
+                        .collect(toMap(name -> name, name -> TextFiles.read(directory.resolve(name)))));
+    }
+
+    /** Replaces the files in {@code directory} one by one. Only {@link ConfigStore} may do so in a directory in use. */
+    public void write(Path directory) {
+        FileSystemDisk disk = new FileSystemDisk(directory);
+        for (String name : NAMES) {
+            String text = textsByName.get(name);
+            if (text == null) {
+                disk.delete(name);
+            } else if (SECRET_NAMES.contains(name)) {
+                TextFiles.writeSecret(directory.resolve(name), text);
+            } else {
+                TextFiles.write(directory.resolve(name), text);
+            }
+        }
+        TextFiles.write(directory.resolve(REVISION_FILE_NAME), revision + "\n");
+        disk.syncDirectory();
+    }
+
+    private static long readRevision(Path directory) {
+        Path file = directory.resolve(REVISION_FILE_NAME);
+        return Files.exists(file) ? TextFiles.readNumber(file) : 0;
+    }
+}

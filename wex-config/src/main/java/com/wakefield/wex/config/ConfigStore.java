@@ -1,0 +1,154 @@
+package com.wakefield.wex.config;
+
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.IoUtil;
+
+/**
+ * Reads and replaces the files of a cluster directory as a unit. The nodes and commands of a host share the directory,
+ * so all of that happens under a file lock. New files are first committed to a subdirectory, from which the next reader
+ * finishes a replacement that a crash has interrupted.
+ */
+public final class ConfigStore {
+    private static final String PENDING_DIRECTORY_NAME = "config.pending";
+    private static final String DRAFT_DIRECTORY_NAME = "config.draft";
+    private static final String PREVIOUS_DIRECTORY_NAME = "config.previous";
+    private static final String LOCK_FILE_NAME = "config.lock";
+
+    private final Path path;
+    private final Supplier<ClusterDirectory> opener;
+
+    public ConfigStore(Path path) {
+        this(path, () -> ClusterDirectory.open(path));
+    }
+
+    /** {@code opener} opens the directory {@code path} afresh, and may override parts of its cluster file. */
+    public ConfigStore(Path path, Supplier<ClusterDirectory> opener) {
+        ClusterDirectory.requireClusterFile(path);
+        this.path = path;
+        this.opener = opener;
+    }
+
+    /** Reads and validates every file, or throws an {@link InputException}. */
+    public ConfigVersion loadVersion() {
+        return callLocked(() -> readVersion(opener.get()));
+    }
+
+    /**
+     * Validates and stores {@code files} unless the directory has their revision or a higher one. Returns its content.
+     */
+    public ConfigVersion installFiles(ConfigFiles files) {
+        return callLocked(() -> {
+            ConfigFiles oldFiles = ConfigFiles.read(path);
+            if (files.revision() > oldFiles.revision()) {
+                ConfigVersion draft = readVersion(writeDraft(files));
+                requireSameDataRoot(draft.directory().clusterFile());
+                keepOldFiles(oldFiles, draft.config().tradingDay());
+                renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
+                finishInstallation();
+            }
+            return readVersion(opener.get());
+        });
+    }
+
+    /**
+     * Returns {@code files} as changed by {@code editor}, which gets them as a temporary cluster directory.
+     *
+     * @throws IllegalArgumentException if running nodes cannot apply the change
+     */
+    public ConfigFiles editFiles(ConfigFiles files, long newRevision, Consumer<ClusterDirectory> editor) {
+        return callLocked(() -> {
+            ClusterDirectory draft = writeDraft(files);
+            ConfigVersion original = readVersion(draft);
+            editor.accept(draft);
+            ConfigVersion edited = readVersion(ClusterDirectory.open(draft.path()));
+            ConfigTransitions.requireValid(original, edited);
+            return new ConfigFiles(newRevision, edited.files().textsByName());
+        });
+    }
+
+    private static ConfigVersion readVersion(ClusterDirectory directory) {
+        List<Credentials> operators = directory.loadOperators();
+        return new ConfigVersion(ConfigFiles.read(directory.path()), directory, directory.loadConfig(), operators);
+    }
+
+    private ClusterDirectory writeDraft(ConfigFiles files) {
+        Path draftPath = path.resolve(DRAFT_DIRECTORY_NAME);
+        writeClusterDirectory(files, draftPath);
+        return ClusterDirectory.open(draftPath);
+    }
+
+    private void writeClusterDirectory(ConfigFiles files, Path targetPath) {
+        files.write(targetPath);
+        TextFiles.writeSecret(
+                targetPath.resolve(ClusterDirectory.SECRET_FILE_NAME),
+                TextFiles.read(path.resolve(ClusterDirectory.SECRET_FILE_NAME)));
+    }
+
+    /** Otherwise this host's nodes would find empty data directories at their next start. */
+    private void requireSameDataRoot(ClusterFile newFile) {
+        if (!ClusterDirectory.open(path).clusterFile().dataRoot().equals(newFile.dataRoot())) {
+            throw new InputException(
+                    path.resolve(ClusterFile.NAME),
+                    "data_root must be '" + newFile.dataRoot() + "' on every host; use 'wex node --data-root' instead");
+        }
+    }
+
+    /** Keeps any unpublished edits. A day's last files become a cluster directory over that day's data. */
+    private void keepOldFiles(ConfigFiles oldFiles, int newTradingDay) {
+        oldFiles.write(path.resolve(PREVIOUS_DIRECTORY_NAME));
+        ClusterDirectory directory = opener.get();
+        int tradingDay = directory.clusterFile().tradingDay();
+        if (tradingDay < newTradingDay) {
+            Path dayPath = directory.getPastDayDirectory(tradingDay);
+            Path dataRoot = directory.getPastDayDataRoot(tradingDay);
+            writeClusterDirectory(oldFiles, dayPath);
+            directory
+                    .clusterFile()
+                    .withDataRoot(dataRoot.startsWith(directory.path()) ? dayPath.relativize(dataRoot) : dataRoot)
+                    .write(dayPath.resolve(ClusterFile.NAME));
+        }
+    }
+
+    private void finishInstallation() {
+        Path pendingPath = path.resolve(PENDING_DIRECTORY_NAME);
+        if (Files.exists(pendingPath)) {
+            ConfigFiles.read(pendingPath).write(path);
+            // Deleting is not atomic, and a partly deleted directory must not be installed.
+            renameSubdirectory(PENDING_DIRECTORY_NAME, DRAFT_DIRECTORY_NAME);
+        }
+    }
+
+    private void renameSubdirectory(String sourceName, String targetName) {
+        FileSystemDisk disk = new FileSystemDisk(path);
+        disk.rename(sourceName, targetName);
+        disk.syncDirectory();
+    }
+
+    private <T> T callLocked(Supplier<T> action) {
+        Path file = path.resolve(LOCK_FILE_NAME);
+        // A file lock excludes only other processes.
+        synchronized (ConfigStore.class) {
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                channel.lock();
+                try {
+                    finishInstallation();
+                    return action.get();
+                } finally {
+                    IoUtil.delete(path.resolve(DRAFT_DIRECTORY_NAME).toFile(), true);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot lock " + file + ": " + e, e);
+            }
+        }
+    }
+}

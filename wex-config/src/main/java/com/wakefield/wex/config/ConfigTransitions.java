@@ -1,0 +1,53 @@
+package com.wakefield.wex.config;
+
+import com.wakefield.wex.protocol.Prices;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** What must not change within a trading day, because journals and sessions depend on it. */
+final class ConfigTransitions {
+    private ConfigTransitions() {}
+
+    /**
+     * Throws an IllegalArgumentException unless a cluster that runs on {@code oldVersion} can adopt {@code newVersion}.
+     */
+    static void requireValid(ConfigVersion oldVersion, ConfigVersion newVersion) {
+        if (!newVersion.directory().getDataRoot().equals(oldVersion.directory().getDataRoot())) {
+            throw new IllegalArgumentException("data_root cannot change while nodes run");
+        }
+        ClusterConfig oldConfig = oldVersion.config();
+        ClusterConfig newConfig = newVersion.config();
+        if (newConfig.tradingDay() < oldConfig.tradingDay()) {
+            throw new IllegalArgumentException(
+                    "trading day " + newConfig.tradingDay() + " is before " + oldConfig.tradingDay());
+        }
+        if (newConfig.tradingDay() == oldConfig.tradingDay()) {
+            Set<String> newFacts = listFixedFacts(newConfig);
+            for (String fact : listFixedFacts(oldConfig)) {
+                if (!newFacts.contains(fact)) {
+                    throw new IllegalArgumentException(fact + "; that cannot change during a trading day");
+                }
+            }
+        }
+    }
+
+    private static Set<String> listFixedFacts(ClusterConfig config) {
+        Set<String> facts = new LinkedHashSet<>();
+        facts.add("the partition count is " + config.getPartitionCount());
+        for (int partition = 0; partition < config.getPartitionCount(); partition++) {
+            facts.add("partition " + partition + " has the replicas "
+                    + config.getReplicas(partition).stream()
+                            .map(NodeConfig::name)
+                            .toList());
+        }
+        for (Listing listing : config.listings()) {
+            facts.add("symbol " + listing.symbol() + " is listed on partition " + listing.partition()
+                    + " with the reference price " + Prices.format(listing.referencePrice()));
+        }
+        for (Account account : config.accounts()) {
+            facts.add("session " + account.session() + " is the " + EnumNames.format(account.protocol()) + " account "
+                    + account.credentials().username() + " of " + account.member());
+        }
+        return facts;
+    }
+}

@@ -1,0 +1,113 @@
+package com.wakefield.wex.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigStoreTest {
+    private static final int DAY = 2027_01_08;
+
+    @TempDir
+    private Path path;
+
+    private ConfigStore store;
+    private ConfigVersion original;
+
+    @BeforeEach
+    void createDirectory() {
+        List<NodeConfig> nodes = NodePlanner.planNodes(new NodeCounts(2, 1, 0, List.of()), List.of("host"), 7000);
+        ClusterFile file = new ClusterFile(DAY, ClusterFile.DEFAULT_DATA_ROOT, ClusterSettings.DEFAULTS, nodes);
+        ClusterDirectory.create(path, file, Listings.generate(2), 1, 1);
+        store = new ConfigStore(path);
+        original = store.loadVersion();
+    }
+
+    @Test
+    void shouldGiveEveryCopyOfAReleasedDirectoryTheSameOperatorAndAdminPorts() throws IOException {
+        Path clusterFile = path.resolve(ClusterFile.NAME);
+        Path operatorsFile = path.resolve(OperatorsFile.NAME);
+        Files.writeString(clusterFile, Files.readString(clusterFile).replaceAll(", admin = \\d+", ""));
+        Files.delete(operatorsFile);
+        ConfigVersion migrated = store.loadVersion();
+        Files.delete(operatorsFile);
+
+        assertThat(store.loadVersion().operators()).hasSize(1).isEqualTo(migrated.operators());
+        assertThat(Files.getPosixFilePermissions(operatorsFile))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(migrated.config().nodes())
+                .allMatch(node -> node.ports().containsKey(Service.ADMIN))
+                .flatMap(node -> node.ports().values())
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldIgnoreAnOlderRevision() {
+        store.installFiles(addMemberRow(2, "member-1"));
+
+        assertThat(store.installFiles(addMemberRow(1, "member-2")).config().members())
+                .extracting(MemberRules::member)
+                .containsExactly("member-1");
+    }
+
+    @Test
+    void shouldChangeNothingIfTheNewFilesAreInvalid() {
+        assertThatThrownBy(() -> store.installFiles(addMemberRow(1, "unknown")))
+                .hasMessageContaining("members.csv:2: member unknown has no account");
+
+        assertThat(store.loadVersion().files()).isEqualTo(original.files());
+    }
+
+    @Test
+    void shouldFinishAnInstallationThatACrashInterrupted() {
+        ConfigFiles files = addMemberRow(1, "member-1");
+        files.write(path.resolve("config.pending"));
+
+        assertThat(store.loadVersion().files()).isEqualTo(files);
+        assertThat(path.resolve("config.pending")).doesNotExist();
+    }
+
+    @Test
+    void shouldRefuseToMoveASymbolDuringTheDay() {
+        List<Listing> listings = Listings.assignPartitions(original.config().listings(), 1);
+
+        assertThatThrownBy(() -> store.editFiles(
+                        original.files(),
+                        1,
+                        draft -> SymbolsFile.write(draft.path().resolve(SymbolsFile.NAME), listings)))
+                .hasMessageContainingAll("is listed on partition 1", "cannot change during a trading day");
+    }
+
+    @Test
+    void shouldKeepThePreviousDayAsAClusterDirectoryAndChangeTheSecretOfLinks() {
+        ConfigFiles files = store.editFiles(
+                original.files(),
+                1,
+                draft -> draft.clusterFile()
+                        .withTradingDay(DAY + 1)
+                        .write(draft.path().resolve(ClusterFile.NAME)));
+
+        ConfigVersion nextDay = store.installFiles(files);
+
+        ClusterDirectory pastDay = ClusterDirectory.open(path.resolve("days/20270108"));
+        assertThat(pastDay.loadConfig()).isEqualTo(original.config());
+        assertThat(pastDay.getDataRoot().normalize()).isEqualTo(path.resolve("data/20270108"));
+        assertThat(nextDay.config().clusterSecret())
+                .isNotEqualTo(original.config().clusterSecret());
+    }
+
+    private ConfigFiles addMemberRow(long revision, String member) {
+        Map<String, String> texts = new HashMap<>(original.files().textsByName());
+        texts.put(MembersFile.NAME, "member,max_order_quantity\n" + member + ",100\n");
+        return new ConfigFiles(revision, texts);
+    }
+}
