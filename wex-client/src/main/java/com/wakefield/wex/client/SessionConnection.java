@@ -32,7 +32,7 @@ import org.agrona.DirectBuffer;
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
     private static final ConnectionOptions CONNECTION_OPTIONS =
-            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2));
+            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), true);
 
     private final SessionOptions options;
     private final SessionListener listener;

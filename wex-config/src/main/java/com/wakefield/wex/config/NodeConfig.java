@@ -21,7 +21,7 @@ public record NodeConfig(
     }
 
     public boolean isOnLoopback() {
-        return host.matches("localhost|127\\..*|::1");
+        return Endpoint.isLoopback(host);
     }
 
     public NodeConfig withPort(Service service, int port) {

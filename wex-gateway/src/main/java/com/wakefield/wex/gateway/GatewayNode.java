@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayNode implements ManagedNode, Acceptor {
     // The frame limit also bounds what one member can have read in one iteration of the event loop.
     private static final ConnectionOptions MEMBER_OPTIONS =
-            new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15));
+            new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15), true);
     /** Each connection has its own limits, but those of thousands of connections add up to more than a machine has. */
     static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
 

@@ -180,7 +180,7 @@ final class BackupRole {
         if (storedPosition > acknowledgedPosition) {
             acknowledgedPosition = storedPosition;
             peer.getConnection().append(ackEncoder).epoch(state.getEpoch()).storedPosition(storedPosition);
-            peer.getConnection().flush();
+            peer.getConnection().flushUnlessPaced();
         }
         // An entry of the current epoch in both this journal and the primary's is saved, before the primary knows it.
         long sharedPosition = Math.min(storedPosition, primaryStoredPosition);

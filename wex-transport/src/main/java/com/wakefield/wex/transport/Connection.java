@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.HeartbeatDecoder;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import java.io.IOException;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -19,7 +20,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
  * An authenticated stream of frames, with heartbeats. Appended frames are written at the end of the event loop's
- * iteration. Appending never blocks or fails: after the connection has closed, frames are discarded.
+ * iteration, or by the {@link WritePacer}. Appending never blocks or fails: after the connection has closed, frames are
+ * discarded.
  */
 public final class Connection {
     private static final int MAX_HANDSHAKE_FRAME_LENGTH = 1024;
@@ -37,11 +39,14 @@ public final class Connection {
     private final OutputBuffer output = new OutputBuffer();
     private final FrameReader.PartialFrame partialFrame = new FrameReader.PartialFrame();
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+    private final RoundTripProbe probe = new RoundTripProbe(this);
     private final Timer heartbeatTimer;
     private ConnectionHandler handler;
     private State state = State.AUTHENTICATING;
     private boolean flushScheduled;
     private boolean prioritized;
+    private boolean startsProbes;
+    private boolean paced;
     private boolean readEnabled = true;
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
@@ -111,6 +116,13 @@ public final class Connection {
         }
     }
 
+    /** Like {@link #flush}, but leaves the output of a paced connection for the next round. */
+    public void flushUnlessPaced() {
+        if (!paced) {
+            flush();
+        }
+    }
+
     /** Pauses or resumes reading, to apply TCP backpressure. Frames that were already read are still delivered. */
     public void setReadEnabled(boolean enabled) {
         if (readEnabled != enabled && state != State.CLOSED) {
@@ -149,6 +161,10 @@ public final class Connection {
         disconnect(DisconnectReason.CLOSED, "closed by the application");
     }
 
+    void enableProbes() {
+        startsProbes = true;
+    }
+
     void completeHandshake(Supplier<ConnectionHandler> handlerFactory) {
         state = State.OPEN;
         lastFrameNs = loop.getNowNs();
@@ -169,12 +185,25 @@ public final class Connection {
             closeSocket(disconnect.reason(), frame.getPayloadText(disconnect));
         } else if (frame.getType() != HeartbeatDecoder.TEMPLATE_ID) {
             handler.onFrame(this, frame);
+        } else if (state == State.OPEN && options.allowsPacing()) {
+            probe.onHeartbeat(frame, loop.getNowNs());
+            paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
         }
     }
 
-    void runScheduledFlush() {
-        flushScheduled = false;
-        flush();
+    void addToFlushQueue(Deque<Connection> queue) {
+        if (prioritized) {
+            queue.addFirst(this);
+        } else {
+            queue.addLast(this);
+        }
+    }
+
+    static void flushAll(Deque<Connection> queue) {
+        for (Connection connection = queue.poll(); connection != null; connection = queue.poll()) {
+            connection.flushScheduled = false;
+            connection.flush();
+        }
     }
 
     private int claim(int length) {
@@ -186,7 +215,7 @@ public final class Connection {
             output.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            loop.scheduleFlush(this, prioritized);
+            loop.scheduleFlush(this, paced);
         }
         return output.claim(length);
     }
@@ -211,6 +240,9 @@ public final class Connection {
     }
 
     private void checkHeartbeats() {
+        if (startsProbes && state == State.OPEN) {
+            probe.startIfNeeded(loop.getNowNs());
+        }
         if (readEnabled && loop.getNowNs() - lastFrameNs > options.idleTimeoutNs()) {
             String expected = state == State.OPEN ? "message" : "handshake";
             long timeoutMs = NANOSECONDS.toMillis(options.idleTimeoutNs());

@@ -21,6 +21,11 @@ public record Endpoint(String host, int port) {
         return new Endpoint(text.substring(0, separatorIndex), Integer.parseInt(port));
     }
 
+    /** Returns whether {@code host} is a name or address of the loopback interface. */
+    public static boolean isLoopback(String host) {
+        return host.equals("localhost") || host.startsWith("127.") || host.equals("::1");
+    }
+
     @Override
     public String toString() {
         return host + ":" + port;

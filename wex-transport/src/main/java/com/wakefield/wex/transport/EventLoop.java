@@ -31,6 +31,7 @@ public final class EventLoop implements AutoCloseable {
     private final PriorityQueue<Timer> timers = new PriorityQueue<>(Timer.QUEUE_ORDER);
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final WritePacer pacer = new WritePacer();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final StageLatencies stageLatencies = new StageLatencies();
     private final EndpointRedirects redirects = new EndpointRedirects();
@@ -107,7 +108,12 @@ public final class EventLoop implements AutoCloseable {
     public Connection connect(
             Endpoint endpoint, ConnectionOptions options, Credentials credentials, ConnectionHandler handler) {
         ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, handler);
-        return new Connection(this, network.connect(redirects.resolveEndpoint(endpoint)), options, handshake);
+        Endpoint target = redirects.resolveEndpoint(endpoint);
+        Connection connection = new Connection(this, network.connect(target), options, handshake);
+        if (options.allowsPacing() && !Endpoint.isLoopback(target.host())) {
+            connection.enableProbes();
+        }
+        return connection;
     }
 
     /**
@@ -138,14 +144,16 @@ public final class EventLoop implements AutoCloseable {
         for (int index = 0; index < agents.size(); index++) {
             workCount += agents.get(index).doWork(nowNs);
         }
-        workCount += unflushedConnections.size();
+        workCount += pacer.flushIfDue(nowNs) + unflushedConnections.size();
         finishIteration(workCount > 0);
         return workCount;
     }
 
     /** Returns the monotonic time by which the loop must run even if no socket is ready, or {@code Long.MAX_VALUE}. */
     public long getNextDeadlineNs() {
-        return tasks.isEmpty() && unflushedConnections.isEmpty() ? getNextTimerDeadlineNs() : nowNs;
+        return tasks.isEmpty() && unflushedConnections.isEmpty()
+                ? Math.min(getNextTimerDeadlineNs(), pacer.getDeadlineNs(nowNs))
+                : nowNs;
     }
 
     @Override
@@ -163,11 +171,11 @@ public final class EventLoop implements AutoCloseable {
         return frameReader;
     }
 
-    void scheduleFlush(Connection connection, boolean prioritized) {
-        if (prioritized) {
-            unflushedConnections.addFirst(connection);
+    void scheduleFlush(Connection connection, boolean paced) {
+        if (paced) {
+            pacer.scheduleFlush(connection);
         } else {
-            unflushedConnections.addLast(connection);
+            connection.addToFlushQueue(unflushedConnections);
         }
     }
 
@@ -188,17 +196,11 @@ public final class EventLoop implements AutoCloseable {
     private void finishIteration(boolean hadWork) {
         if (!unflushedConnections.isEmpty()) {
             long flushStartNs = refreshTime();
-            flushConnections();
+            Connection.flushAll(unflushedConnections);
             stageLatencies.record(Stage.REPLY, refreshTime() - flushStartNs);
         }
         if (hadWork) {
             stageLatencies.record(Stage.ITERATION, refreshTime() - workStartNs);
-        }
-    }
-
-    private void flushConnections() {
-        while (!unflushedConnections.isEmpty()) {
-            unflushedConnections.remove().runScheduledFlush();
         }
     }
 }

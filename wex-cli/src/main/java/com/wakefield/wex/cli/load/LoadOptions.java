@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.load;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -94,6 +95,12 @@ public final class LoadOptions {
             description = "Run part I of N, from 1.")
     Shard shard = new Shard(1, 1);
 
+    @Option(
+            names = "--subscriber-shards",
+            paramLabel = "N",
+            description = "The last N shards run all subscribers and no sessions (default: every shard runs both).")
+    int subscriberShards;
+
     @Option(names = "--start-at", paramLabel = "TIME", description = "The start time, such as 2027-01-08T14:00:00Z.")
     @Nullable
     Instant startAt;
@@ -150,6 +157,9 @@ public final class LoadOptions {
         if (subscribers != 0 && subscriberGroups != null) {
             throw new IllegalArgumentException("give only one of --subscribers and --subscriber-groups");
         }
+        if (subscriberShards != 0 && (profile == null || (subscribers == 0 && subscriberGroups == null))) {
+            throw new IllegalArgumentException("--subscriber-shards needs a --profile and subscribers");
+        }
         if (ordered && (workload == null || threads != null || shard.count() > 1)) {
             throw new IllegalArgumentException("--ordered needs a --workload, and excludes --threads and --shard");
         }
@@ -161,11 +171,27 @@ public final class LoadOptions {
         }
         requireRange("--seconds", seconds, 0.001, MAX_SECONDS);
         requireRange("--subscribers", subscribers, 0, 1_000_000);
+        requireRange("--subscriber-shards", subscriberShards, 0, shard.count() - 1);
         requireRange("--resting-orders", restingOrders, 0, 1_000_000_000);
         requireRange("--flood-rate", floodRate, 0, MAX_RATE);
         requireRange("--threads", threads, 1, 256);
         requireRange("--write-interval-us", writeIntervalUs, 0, 1_000_000);
         requireRange("--timeout", timeoutSeconds, 1, MAX_SECONDS);
+    }
+
+    /** Returns this process's part of the sessions, if it has one. */
+    Optional<Shard> findSessionShard() {
+        return shard.findInRange(0, shard.count() - subscriberShards);
+    }
+
+    /** Returns this process's part of the subscribers, if it has one. */
+    Optional<Shard> findSubscriberShard() {
+        if (subscribers == 0 && subscriberGroups == null) {
+            return Optional.empty();
+        }
+        return subscriberShards == 0
+                ? Optional.of(shard)
+                : shard.findInRange(shard.count() - subscriberShards, subscriberShards);
     }
 
     static void requireRange(String option, @Nullable Number value, Number min, Number max) {

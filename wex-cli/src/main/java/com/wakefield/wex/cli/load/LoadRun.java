@@ -113,7 +113,7 @@ public final class LoadRun implements AutoCloseable {
     private void startSending() throws IOException, InterruptedException {
         String runJson = JsonFiles.format(options);
         progress.println("logging in " + sessions.size() + " sessions; " + generator);
-        if (options.warmUp) {
+        if (options.warmUp && !sessions.isEmpty()) {
             WarmUp.run(options.output, settings);
         }
         senders.logIn(sessions, statistics, options.output);
@@ -135,12 +135,13 @@ public final class LoadRun implements AutoCloseable {
     }
 
     private void connectSubscribers() throws IOException {
-        if (options.subscribers > 0 || options.subscriberGroups != null) {
+        Shard shard = options.findSubscriberShard().orElse(null);
+        if (shard != null) {
             List<SubscriberGroup> groups = options.subscriberGroups == null
                     ? SubscriberGroup.createDefaults(options.subscribers)
                     : SubscriberGroup.readFile(options.subscriberGroups);
             subscribers = SubscriberLoad.start(
-                    config, groups, options.seed, options.output, options.shard.number() - 1, options.shard.count());
+                    config, groups, options.seed, options.output, shard.number() - 1, shard.count());
         }
     }
 
@@ -162,10 +163,10 @@ public final class LoadRun implements AutoCloseable {
             if (feedLoad != null) {
                 monitorUntil(() -> getElapsedNs() >= traffic.getPeak().startNs());
                 feedLoad.markPeakStart();
-                monitorUntil(() -> getElapsedNs() >= traffic.getPeak().endNs() || senders.hasFinishedSending());
+                monitorUntil(() -> getElapsedNs() >= traffic.getPeak().endNs() || hasFinishedSending());
                 feedLoad.markPeakEnd();
             }
-            monitorUntil(senders::hasFinishedReceiving);
+            monitorUntil(() -> senders.hasFinishedReceiving() && hasFinishedSending());
             feed = feedLoad == null || closed ? null : feedLoad.finish();
         }
         if (!closed) {
@@ -174,6 +175,11 @@ public final class LoadRun implements AutoCloseable {
             summary = LoadSummary.of(measurements);
             JsonFiles.write(options.output.resolve("summary.json"), summary);
         }
+    }
+
+    /** A shard without sessions follows the schedule of the others. */
+    private boolean hasFinishedSending() {
+        return sessions.isEmpty() ? getElapsedNs() >= traffic.getEndNs() : senders.hasFinishedSending();
     }
 
     private void monitorUntil(BooleanSupplier condition) throws InterruptedException {

@@ -64,6 +64,11 @@ final class ProfileTraffic implements Traffic {
     }
 
     @Override
+    public long getEndNs() {
+        return schedule.endNs();
+    }
+
+    @Override
     public boolean isMeasured(Account account) {
         return !account.equals(floodingAccount);
     }

@@ -29,6 +29,10 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
 
     /** Returns the sessions of this process. Every shard computes the same split, whatever its machine. */
     static List<SessionPlan> planShard(ClusterConfig config, LoadOptions options, Traffic traffic) {
+        Shard shard = options.findSessionShard().orElse(null);
+        if (shard == null) {
+            return List.of();
+        }
         List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
                 .map(gateway -> gateway.getEndpoint(Service.ORDER))
                 .toList();
@@ -43,7 +47,6 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
         for (Account account : dropCopies.subList(0, options.dropCopies)) {
             sessions.add(new SessionPlan(account, memberRates.getOrDefault(account.member(), 0.0), false, gateways));
         }
-        Shard shard = options.shard;
         List<SessionPlan> shardSessions =
                 splitByCost(balanceGateways(sessions), shard.count()).get(shard.number() - 1);
         if (shardSessions.isEmpty()) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.load;
 
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
@@ -7,6 +8,14 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Part {@code number}, from 1, of a run whose sessions are split over {@code count} processes. */
 record Shard(int number, int count) {
+    /** Renumbers this shard among the {@code rangeCount} that follow the first {@code skippedCount}, if it is one. */
+    Optional<Shard> findInRange(int skippedCount, int rangeCount) {
+        int rangeNumber = number - skippedCount;
+        return rangeNumber >= 1 && rangeNumber <= rangeCount
+                ? Optional.of(new Shard(rangeNumber, rangeCount))
+                : Optional.empty();
+    }
+
     /** Parses {@code I/N}. */
     static final class Converter implements ITypeConverter<Shard> {
         @Override

@@ -12,6 +12,11 @@ interface Traffic extends AutoCloseable {
     /** Returns the intended send times of the requests whose latency is reported. */
     TimeRange getPeak();
 
+    /** Returns a time after which no request is due. */
+    default long getEndNs() {
+        return getPeak().endNs();
+    }
+
     /** Returns whether the peak's figures include the requests of {@code account}. */
     default boolean isMeasured(Account account) {
         return true;

@@ -59,9 +59,17 @@ class SessionPlanTest {
                         assertThat(SessionPlan.estimateTotalCores(group)).isCloseTo(meanCores, withinPercentage(5)));
     }
 
+    @Test
+    void shouldGiveNoSessionToASubscriberShard() {
+        String options = " --subscriber-shards=2 --subscribers=10";
+
+        assertThat(planShard("1/3" + options)).containsExactlyElementsOf(sessions);
+        assertThat(planShard("2/3" + options)).isEmpty();
+    }
+
     private List<SessionPlan> planShard(String shard) {
         LoadOptions options =
-                LoadOptions.parse("--output=unused", "--profile=surge", "--rate=1500000", "--shard=" + shard);
+                LoadOptions.parse(("--output=unused --profile=surge --rate=1500000 --shard=" + shard).split(" "));
         options.conclude();
         return SessionPlan.planShard(config, options, new ProfileTraffic(config, options));
     }

@@ -1,0 +1,62 @@
+package com.wakefield.wex.transport;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
+
+/**
+ * Measures the lowest round-trip time of a connection, at both ends. A probe is a heartbeat whose one payload byte is
+ * the number of replies that are still to follow. Only the connecting end starts probes, so a client that does not know
+ * them never receives one.
+ */
+final class RoundTripProbe {
+    /** The first reply gives the connecting end a sample, and the second the accepting end. */
+    private static final int REPLY_COUNT = 2;
+
+    /** The first samples can all include a delay at start-up. */
+    private static final int MIN_SAMPLE_COUNT = 3;
+
+    private static final int MAX_SAMPLE_COUNT = 32;
+
+    private final Connection connection;
+    private final HeartbeatEncoder encoder = new HeartbeatEncoder();
+    private boolean awaitingReply;
+    private long sentNs;
+    private int sampleCount;
+    private long minRoundTripNs = Long.MAX_VALUE;
+
+    RoundTripProbe(Connection connection) {
+        this.connection = connection;
+    }
+
+    /** Returns the lowest round-trip time, or 0 while it is unknown. */
+    long getRoundTripNs() {
+        return sampleCount < MIN_SAMPLE_COUNT ? 0 : minRoundTripNs;
+    }
+
+    void startIfNeeded(long nowNs) {
+        if (!awaitingReply && sampleCount < MAX_SAMPLE_COUNT) {
+            sendProbe(REPLY_COUNT, nowNs);
+        }
+    }
+
+    void onHeartbeat(Frame heartbeat, long nowNs) {
+        if (heartbeat.getLength() == Frame.HEADER_LENGTH) {
+            return;
+        }
+        if (awaitingReply) {
+            awaitingReply = false;
+            sampleCount++;
+            minRoundTripNs = Math.min(minRoundTripNs, nowNs - sentNs);
+        }
+        int replyCount = heartbeat.getBuffer().getByte(heartbeat.getOffset() + Frame.HEADER_LENGTH);
+        if (replyCount > 0 && replyCount <= REPLY_COUNT) {
+            sendProbe(replyCount - 1, nowNs);
+        }
+    }
+
+    private void sendProbe(int replyCount, long nowNs) {
+        connection.append(encoder, Byte.BYTES).buffer().putByte(encoder.offset(), (byte) replyCount);
+        awaitingReply = replyCount > 0;
+        sentNs = nowNs;
+    }
+}
