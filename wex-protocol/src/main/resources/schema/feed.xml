@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The conflated feed, from a publisher or relay; see docs/market-data.md. Message types 100 to 139. -->
+<!-- The conflated feed, from a publisher or relay; see docs/market-data.md. Message types 100 to 138. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
   package="com.wakefield.wex.protocol.codec" id="6" version="0" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
@@ -11,11 +11,13 @@
     </enum>
   </types>
 
+  <!-- A payload of one byte with the value 1 says that another relay is ready, so that the client should move now. -->
   <sbe:message name="FeedStatus" id="100" description="From the server, on connection and on every change.">
     <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
     <field name="ready" id="2" type="BooleanType" description="Whether the server has all of its upstream."/>
   </sbe:message>
 
+  <!-- A payload of one byte is the newest book format that the client knows. Without it, that is version 1. -->
   <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">
     <field name="intervalMs" id="1" type="uint16" description="Each book is sent at most once per interval."/>
     <field name="depth" id="2" type="uint8" description="Levels per side: 1 or 10."/>
@@ -49,5 +51,23 @@
     <field name="position" id="1" type="int64" description="Copied from the FeedPing."/>
   </sbe:message>
 
-  <sbe:message name="BookUpdateBatch" id="108" description="To relays only. The payload is whole BookUpdate frames."/>
+  <!-- The remaining messages are for the link between a relay and its parent. Type 108 is retired. -->
+
+  <sbe:message name="OpenRelayLink" id="109" description="A relay's first message, instead of OpenFeed."/>
+
+  <sbe:message name="SymbolList" id="110" description="From the parent. The payload is int64 symbols that it serves.">
+    <field name="complete" id="1" type="BooleanType" description="Whether all symbols listed so far were sent."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeTopic" id="111" description="From the child. Requests an image, then differences.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64" description="Books with a lower symbol sequence are withheld."/>
+    <field name="topicId" id="3" type="int32" description="Identifies the symbol in BookDifferences."/>
+    <field name="depth" id="4" type="uint8" description="Levels per side: 1 or 10. 0 ends the subscription."/>
+  </sbe:message>
+
+  <sbe:message name="BookDifferences" id="112" description="From the parent; see DifferenceBatch.java.">
+    <field name="checksum" id="1" type="int32" description="CRC-32C of the payload."/>
+    <field name="bookCount" id="2" type="uint8"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -51,6 +51,9 @@
     <field name="position" id="3" type="int64"/>
   </sbe:message>
 
+  <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering. -->
+  <sbe:message name="WatchSavedPosition" id="139"/>
+
   <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">
     <field name="savedPosition" id="1" type="int64" description="The end of the replica's saved entries."/>
   </sbe:message>

@@ -7,7 +7,8 @@ package com.wakefield.wex.config;
  * @param snapshotIntervalBytes the journal growth between snapshots
  * @param maxOpenOrdersPerSession the limit in each partition
  * @param reservedOrders the resting orders for which each matcher allocates memory at start, rather than while trading
- * @param warmUp whether replicas and gateways compile their code at start, on hosts that have the cores for it
+ * @param warmUp whether nodes compile their code at start, on hosts that have the cores for it
+ * @param feedIntervalMs how often a publisher passes each changed book to the relay tree
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
@@ -15,13 +16,21 @@ public record ClusterSettings(
         long snapshotIntervalBytes,
         int maxOpenOrdersPerSession,
         int reservedOrders,
-        boolean warmUp) {
+        boolean warmUp,
+        int feedIntervalMs) {
+    /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
+    private static final int MAX_FEED_INTERVAL_MS = 250;
+
     public static final ClusterSettings DEFAULTS =
-            new ClusterSettings(false, ReplyPolicy.ONE_BACKUP, 1L << 30, 4_000_000, 1_500_000, true);
+            new ClusterSettings(false, ReplyPolicy.ONE_BACKUP, 1L << 30, 4_000_000, 1_500_000, true, 10);
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
         requirePositive("max_open_orders_per_session", maxOpenOrdersPerSession);
+        if (feedIntervalMs < 1 || feedIntervalMs > MAX_FEED_INTERVAL_MS) {
+            throw new IllegalArgumentException(
+                    "feed_interval_ms = " + feedIntervalMs + " must be from 1 to " + MAX_FEED_INTERVAL_MS);
+        }
     }
 
     private static void requirePositive(String key, long value) {

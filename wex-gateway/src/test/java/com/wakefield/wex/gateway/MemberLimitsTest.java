@@ -30,7 +30,14 @@ class MemberLimitsTest {
     @AutoClose
     private final TestExchange exchange = new TestExchange(
             2,
-            new ClusterSettings(false, ReplyPolicy.PRIMARY, 1L << 30, MAX_OPEN_ORDERS, 0, false),
+            new ClusterSettings(
+                    false,
+                    ReplyPolicy.PRIMARY,
+                    1L << 30,
+                    MAX_OPEN_ORDERS,
+                    0,
+                    false,
+                    ClusterSettings.DEFAULTS.feedIntervalMs()),
             MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);

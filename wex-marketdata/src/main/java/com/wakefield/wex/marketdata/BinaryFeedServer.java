@@ -1,26 +1,26 @@
 package com.wakefield.wex.marketdata;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.marketdata.link.ChildLinks;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.codec.BookUpdateBatchEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
-import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
+import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
+import com.wakefield.wex.protocol.codec.OpenRelayLinkDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -33,180 +33,183 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Timer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the conflated feed of feed.xml to subscribers and child relays. */
 final class BinaryFeedServer implements Acceptor {
+    /**
+     * The connections' own heartbeats are rare, because a timer for each would cost more than {@link #sendHeartbeats}.
+     */
     private static final ConnectionOptions CONNECTION_OPTIONS = new ConnectionOptions(
-            16 * 1024, FeedLimits.MAX_PENDING_BYTES, MILLISECONDS.toNanos(250), FeedLimits.IDLE_TIMEOUT_NS);
+            16 * 1024, FeedLimits.MAX_PENDING_BYTES, SECONDS.toNanos(1), FeedLimits.IDLE_TIMEOUT_NS);
 
-    /** Lets a child relay decode the start of a large round while its parent still encodes the rest. */
-    private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
+    /** A subscriber with an interval of 250 ms needs no heartbeats while its books change. */
+    private static final long SUBSCRIBER_HEARTBEAT_NS = MILLISECONDS.toNanos(260);
 
-    /** Child relays get the status this often, because heartbeats are too rare for their short silence timeout. */
-    private static final long RELAY_STATUS_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long RELAY_HEARTBEAT_NS = MILLISECONDS.toNanos(50);
+    private static final long HEARTBEAT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
+    /** Each check visits one in this many clients. */
+    private static final int HEARTBEAT_CHECK_STRIDE = 3;
+
+    private final EventLoop loop;
     private final Conflator conflator;
     private final int tradingDay;
-    private final Map<String, String> passwords = new HashMap<>();
-    private final Set<String> relayUsernames;
-    private final Set<Connection> connections = new LinkedHashSet<>();
-    private final Set<Connection> relayConnections = new LinkedHashSet<>();
+    private final String clusterSecret;
+    private final Map<String, Account> accountsByUsername = new HashMap<>();
+    private final List<Client> clients = new ArrayList<>();
     private final BookFrames frames;
+    private final ChildLinks childLinks;
     private final Network.Listener listener;
-    private final MutableDirectBuffer batchFrames = new ExpandableArrayBuffer();
-    private final BookUpdateBatchEncoder batchEncoder = new BookUpdateBatchEncoder();
-    private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
+    private final Timer heartbeatTimer;
+    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
-    private int batchLength;
-    private boolean ready;
+    private int firstCheckedIndex;
+    private Readiness readiness = Readiness.NOT_READY;
 
     BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
+        this.loop = loop;
         this.conflator = conflator;
         this.frames = new BookFrames(conflator.getTopics());
+        this.childLinks = new ChildLinks(loop, conflator);
         this.tradingDay = cluster.tradingDay();
-        Stream.concat(
-                        cluster.getAccounts(AccessProtocol.FEED).stream().map(Account::credentials),
-                        cluster.getNodes(NodeKind.RELAY).stream().map(cluster::getNodeCredentials))
-                .forEach(credentials -> passwords.put(credentials.username(), credentials.password()));
-        this.relayUsernames = cluster.getNodes(NodeKind.RELAY).stream()
-                .map(relay -> cluster.getNodeCredentials(relay).username())
-                .collect(Collectors.toSet());
-        loop.createTimer(() -> relayConnections.forEach(this::sendStatus)).scheduleRepeating(RELAY_STATUS_INTERVAL_NS);
+        this.clusterSecret = cluster.clusterSecret();
+        this.heartbeatTimer = loop.createTimer(this::sendHeartbeats);
+        setAccounts(cluster.getAccounts(AccessProtocol.FEED));
+        loop.addAgent(childLinks);
         this.listener = loop.listen(endpoint, CONNECTION_OPTIONS, this);
     }
 
     /** Tells every client whether this node has all of its upstream, so that they can prefer a node that has. */
-    void setReady(boolean ready) {
-        if (this.ready != ready) {
-            this.ready = ready;
-            connections.forEach(this::sendStatus);
+    void setReadiness(Readiness readiness) {
+        if (this.readiness != readiness) {
+            this.readiness = readiness;
+            clients.forEach(Client::sendStatus);
+        }
+    }
+
+    /** Replaces the feed accounts, and disconnects the subscribers whose account is not among them. */
+    void setAccounts(List<Account> accounts) {
+        accountsByUsername.clear();
+        accounts.forEach(account -> accountsByUsername.put(account.credentials().username(), account));
+        for (Client client : clients) {
+            Account account = client.account;
+            if (account != null
+                    && !account.equals(
+                            accountsByUsername.get(account.credentials().username()))) {
+                client.connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, FeedLimits.ACCOUNT_CHANGED);
+            }
         }
     }
 
     /** Stops listening, and passes the clients to {@code drain}. */
     void startDrain(ClientDrain drain) {
         listener.close();
-        drain.disconnectClients(connections, (client, cause) -> client.disconnect(DisconnectReason.CLOSED, cause));
+        drain.disconnectClients(
+                clients, (client, cause) -> client.connection.disconnect(DisconnectReason.CLOSED, cause));
     }
 
+    /** Any other username than an account's is a relay's, which may have been added after this node started. */
     @Override
-    public @Nullable String findPassword(String username) {
-        return passwords.get(username);
+    public String findPassword(String username) {
+        Account account = accountsByUsername.get(username);
+        return account == null ? clusterSecret : account.credentials().password();
     }
 
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
+        Client client = new Client(connection, accountsByUsername.get(username));
         if (conflator.reserveConnection()) {
-            connections.add(connection);
-            if (relayUsernames.contains(username)) {
-                relayConnections.add(connection);
+            clients.add(client);
+            client.sendStatus();
+            if (!heartbeatTimer.isScheduled()) {
+                heartbeatTimer.schedule(HEARTBEAT_CHECK_INTERVAL_NS);
             }
-            sendStatus(connection);
         } else {
             connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, conflator.describeConnectionLimit());
         }
-        return new SubscriberHandler(connection);
+        return client;
     }
 
-    private void sendStatus(Connection connection) {
-        connection.append(new FeedStatusEncoder()).tradingDay(tradingDay).ready(Booleans.encode(ready));
+    private void sendHeartbeats() {
+        firstCheckedIndex = (firstCheckedIndex + 1) % HEARTBEAT_CHECK_STRIDE;
+        for (int index = firstCheckedIndex; index < clients.size(); index += HEARTBEAT_CHECK_STRIDE) {
+            Client client = clients.get(index);
+            if (loop.getNowNs() >= client.heartbeatDueNs) {
+                client.connection.append(heartbeatEncoder);
+                client.postponeHeartbeat();
+            }
+        }
+        if (!clients.isEmpty()) {
+            heartbeatTimer.schedule(HEARTBEAT_CHECK_INTERVAL_NS);
+        }
     }
 
-    private final class SubscriberHandler implements ConnectionHandler, UpdateSink {
+    /** A connection, which its first message makes a subscriber's session or a child relay's link. */
+    private final class Client implements ConnectionHandler, UpdateSink {
         private final Connection connection;
+
+        /** Null for a relay. */
+        private final @Nullable Account account;
+
         private @Nullable SubscriberSession session;
-        private int subscribedDepth;
+        private @Nullable ConnectionHandler childLink;
+        private long heartbeatDueNs;
 
-        /** Only child relays get differences: other subscribers skip versions, so they rarely have the base. */
-        private boolean isRelayLink;
-
-        SubscriberHandler(Connection connection) {
+        Client(Connection connection, @Nullable Account account) {
             this.connection = connection;
+            this.account = account;
         }
 
         @Override
         public void onFrame(Connection source, Frame frame) {
-            if (session == null) {
-                Conflation conflation = decodeOpenFeed(frame);
-                subscribedDepth = conflation.depth();
-                isRelayLink = subscribedDepth == Book.MAX_DEPTH && relayConnections.contains(connection);
-                session = conflator.openSession(conflation, this);
-                return;
-            }
-            switch (frame.getType()) {
-                case FeedPongDecoder.TEMPLATE_ID ->
-                    session.onPong(frame.decode(pongDecoder).position());
-                case SubscribeBookDecoder.TEMPLATE_ID -> {
-                    SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
-                    session.subscribe(request.symbol(), request.minSequence());
-                }
-                case UnsubscribeBookDecoder.TEMPLATE_ID ->
-                    session.unsubscribe(
-                            frame.decode(new UnsubscribeBookDecoder()).symbol());
-                default -> throw frame.createUnexpectedTypeException();
+            if (session != null) {
+                onSessionFrame(session, frame);
+            } else if (childLink != null) {
+                childLink.onFrame(connection, frame);
+            } else if (frame.getType() == OpenFeedDecoder.TEMPLATE_ID) {
+                session = openSession(frame);
+            } else if (frame.getType() == OpenRelayLinkDecoder.TEMPLATE_ID && account == null) {
+                childLink = childLinks.openLink(connection);
+            } else {
+                throw frame.createUnexpectedTypeException();
             }
         }
 
         @Override
         public void onClose(Connection source, DisconnectReason reason, String message) {
-            if (connections.remove(connection)) {
-                relayConnections.remove(connection);
+            if (clients.remove(this)) {
                 conflator.releaseConnection();
             }
             if (session != null) {
                 session.close();
+            } else if (childLink != null) {
+                childLink.onClose(connection, reason, message);
             }
         }
 
         @Override
-        public void startBatch(int[] topicIndexes, int count) {
-            if (isRelayLink) {
-                frames.prefetchDifferences(topicIndexes, count);
-            } else {
-                frames.prefetchImages(topicIndexes, count, subscribedDepth);
-            }
-        }
-
-        @Override
-        public int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs) {
-            DirectBuffer update = isRelayLink
-                    ? frames.getDifferenceOrImage(topicIndex, sentVersion, changedSinceNs)
-                    : frames.getImage(topicIndex, depth, changedSinceNs);
-            batchFrames.putBytes(batchLength, update, 0, update.capacity());
-            batchLength += update.capacity();
-            return update.capacity();
-        }
-
-        @Override
-        public void endBatch() {
-            if (batchLength == 0) {
-                return;
-            }
-            if (isRelayLink) {
-                connection.append(batchEncoder, batchFrames, 0, batchLength);
-            } else {
-                connection.appendFrames(batchFrames, 0, batchLength);
-            }
-            batchLength = 0;
-            if (connection.getPendingBytes() >= FLUSH_THRESHOLD_BYTES) {
-                connection.flush();
-            }
+        public void sendBook(DirectBuffer encodedBook, long changedSinceNs) {
+            frames.appendUpdate(encodedBook, changedSinceNs);
         }
 
         @Override
         public void sendPing(long position) {
-            endBatch();
-            connection.append(pingEncoder).position(position);
+            frames.appendPing(position);
+        }
+
+        @Override
+        public void flush() {
+            if (frames.flushTo(connection)) {
+                postponeHeartbeat();
+            }
         }
 
         @Override
@@ -214,15 +217,44 @@ final class BinaryFeedServer implements Acceptor {
             connection.append(new SubscribeRejectedEncoder()).symbol(symbol).reason(reason);
         }
 
-        private static Conflation decodeOpenFeed(Frame frame) {
-            if (frame.getType() != OpenFeedDecoder.TEMPLATE_ID) {
-                throw frame.createUnexpectedTypeException();
-            }
+        private void sendStatus() {
+            UnsafeBuffer payload = new UnsafeBuffer(readiness == Readiness.LOCAL_OUTAGE ? new byte[] {1} : new byte[0]);
+            connection
+                    .append(new FeedStatusEncoder(), payload, 0, payload.capacity())
+                    .tradingDay(tradingDay)
+                    .ready(Booleans.encode(readiness == Readiness.READY));
+            postponeHeartbeat();
+        }
+
+        private void postponeHeartbeat() {
+            heartbeatDueNs = loop.getNowNs() + (account == null ? RELAY_HEARTBEAT_NS : SUBSCRIBER_HEARTBEAT_NS);
+        }
+
+        private SubscriberSession openSession(Frame frame) {
             OpenFeedDecoder request = frame.decode(new OpenFeedDecoder());
+            int formatVersion = frame.getPayloadLength(request) == 0
+                    ? 1
+                    : frame.getBuffer().getByte(frame.getPayloadOffset(request));
             try {
-                return new Conflation(request.depth(), request.intervalMs());
+                Conflation conflation = new Conflation(request.depth(), request.intervalMs());
+                return conflator.openSession(conflation, frames.getEncodings(formatVersion), this);
             } catch (IllegalArgumentException e) {
                 throw new ProtocolException("OpenFeed: " + e.getMessage());
+            }
+        }
+
+        private void onSessionFrame(SubscriberSession target, Frame frame) {
+            switch (frame.getType()) {
+                case FeedPongDecoder.TEMPLATE_ID ->
+                    target.onPong(frame.decode(pongDecoder).position());
+                case SubscribeBookDecoder.TEMPLATE_ID -> {
+                    SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
+                    target.subscribe(request.symbol(), request.minSequence());
+                }
+                case UnsubscribeBookDecoder.TEMPLATE_ID ->
+                    target.unsubscribe(
+                            frame.decode(new UnsubscribeBookDecoder()).symbol());
+                default -> throw frame.createUnexpectedTypeException();
             }
         }
     }

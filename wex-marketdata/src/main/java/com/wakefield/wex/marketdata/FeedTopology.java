@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Derives the relay tree from the cluster file. Each child has all nodes of the tier above as its parents, in an order
@@ -36,12 +37,32 @@ public final class FeedTopology {
         return orderByPreference(getRelays(lastTier), subscriberIndex);
     }
 
-    /** Returns the parents of {@code relay} for the symbols of {@code partition}, in order of preference. */
-    List<Endpoint> getParents(NodeConfig relay, int partition) {
-        List<NodeConfig> parents = relay.tier() == 1 ? getPublishers(partition) : getRelays(relay.tier() - 1);
+    /**
+     * Returns the parents of each upstream link of {@code relay}, in order of preference. Tier 1 has a link per
+     * partition.
+     */
+    List<List<Endpoint>> getParentGroups(NodeConfig relay) {
+        if (relay.tier() > 1) {
+            return List.of(orderParents(relay, getRelays(relay.tier() - 1)));
+        }
+        return IntStream.range(0, cluster.getPartitionCount())
+                .mapToObj(partition -> orderParents(relay, getPublishers(partition)))
+                .toList();
+    }
+
+    /** Returns the feed endpoints of the other nodes that serve the same books as {@code node}. */
+    List<Endpoint> getSiblings(NodeConfig node) {
+        List<NodeConfig> tier =
+                node.kind() == NodeKind.RELAY ? getRelays(node.tier()) : getPublishers(node.partition());
+        return orderByPreference(tier, tier.indexOf(node)).stream()
+                .filter(endpoint -> !endpoint.equals(node.getEndpoint(Service.FEED)))
+                .toList();
+    }
+
+    private List<Endpoint> orderParents(NodeConfig relay, List<NodeConfig> parents) {
         if (parents.isEmpty()) {
             throw new IllegalArgumentException(
-                    "relay " + relay.name() + " in tier " + relay.tier() + " has no parent for partition " + partition);
+                    "relay " + relay.name() + " in tier " + relay.tier() + " lacks a parent for some partition");
         }
         int relayIndex = getRelays(relay.tier()).indexOf(relay);
         return orderByPreference(parents, relay.tier() == 1 ? relayIndex / RELAYS_PER_PUBLISHER : relayIndex);

@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalEncoder;
+import com.wakefield.wex.protocol.codec.WatchSavedPositionEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -28,20 +29,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams a partition's saved journal entries from one replica at a time. It watches the status of all three, prefers a
- * backup of the newest epoch so that the primary does no work for market data, and resumes elsewhere at the same
- * position when its source fails.
+ * Streams a partition's saved journal entries from one replica at a time. It watches the status and the saved position
+ * of all three, prefers a backup of the newest epoch so that the primary does no work for market data, and resumes
+ * elsewhere at the same position when its source fails or falls behind.
  */
 final class JournalFollower {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
-    /** A live replica is silent for two heartbeat intervals at most. */
-    private static final long SILENCE_TIMEOUT_NS =
-            2 * ConnectionOptions.INTERNAL.heartbeatIntervalNs() + MILLISECONDS.toNanos(100);
+    /** A live replica sends its saved position every 50 ms. */
+    private static final long SILENCE_TIMEOUT_NS = MILLISECONDS.toNanos(200);
+
+    /** A replica that is this far behind another one is avoided. */
+    private static final long MAX_REPLICA_LAG_NS = MILLISECONDS.toNanos(150);
+
+    /** For a source that is responsive but sends no entries, as when its disk has stalled. */
+    private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(600);
 
     /** Longer than an election, so that an ordinary failover does not mark every book as stale. */
-    private static final long MAX_CURRENT_LAG_NS = MILLISECONDS.toNanos(750);
+    private static final long MAX_CURRENT_LAG_NS = MILLISECONDS.toNanos(450);
 
     /** Receives the journal. */
     interface Listener {
@@ -59,6 +65,7 @@ final class JournalFollower {
     private final Timer checkTimer;
     private final List<ReplicaLink> links = new ArrayList<>();
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
+    private final SavedPositionHistory history = new SavedPositionHistory(CHECK_INTERVAL_NS, MAX_CURRENT_LAG_NS);
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
 
@@ -68,10 +75,7 @@ final class JournalFollower {
     private long seenEpoch;
     private long position;
     private long lastProgressNs;
-    private long sampledSavedPosition;
-    private long sampleNs;
-    private long currentUntilNs;
-    private boolean caughtUp;
+    private long confirmedUntilNs;
     private boolean current;
 
     JournalFollower(EventLoop loop, ClusterConfig cluster, NodeConfig node, JournalCursor start, Listener listener) {
@@ -108,18 +112,27 @@ final class JournalFollower {
     }
 
     private void checkSource() {
-        if (source != null && !caughtUp && loop.getNowNs() - lastProgressNs > SILENCE_TIMEOUT_NS) {
+        history.addSample(loop.getNowNs(), getHighestSavedPosition());
+        if (source != null && position >= source.savedPosition) {
+            lastProgressNs = loop.getNowNs();
+        } else if (source != null && loop.getNowNs() - lastProgressNs > PROGRESS_TIMEOUT_NS) {
             choiceIndex++;
             dropSource();
         }
         ReplicaLink preferred = findPreferredLink();
-        if (preferred != source) {
+        if (preferred != null && preferred != source) {
             dropSource();
-            if (preferred != null) {
-                subscribeTo(preferred);
-            }
+            subscribeTo(preferred);
         }
         updateCurrent();
+    }
+
+    private long getHighestSavedPosition() {
+        long highestPosition = 0;
+        for (int index = 0; index < links.size(); index++) {
+            highestPosition = Math.max(highestPosition, links.get(index).savedPosition);
+        }
+        return highestPosition;
     }
 
     private @Nullable ReplicaLink findPreferredLink() {
@@ -147,27 +160,26 @@ final class JournalFollower {
         if (source != null) {
             source.connector.getConnection().close();
             source = null;
-            caughtUp = false;
         }
     }
 
     private void updateCurrent() {
-        if (source != null && caughtUp) {
-            currentUntilNs = source.connector.getConnection().getLastFrameNs() + MAX_CURRENT_LAG_NS;
-        }
-        if (current != (loop.getNowNs() < currentUntilNs)) {
+        boolean isNearEnd =
+                position >= getHighestSavedPosition() || (current && !history.isBehindBy(position, MAX_CURRENT_LAG_NS));
+        if (current != (isNearEnd && loop.getNowNs() < confirmedUntilNs)) {
             current = !current;
             LOG.info("{}: {} at position {}", name, current ? "current" : "not current", position);
             listener.onCurrentChange(current);
         }
     }
 
-    private void onEntries(Frame frame) {
+    private void onEntries(ReplicaLink link, Frame frame) {
         SavedEntriesDecoder entries = frame.decode(entriesDecoder);
         int limit = frame.getOffset() + frame.getLength();
         for (int offset = frame.getPayloadOffset(entries); offset < limit; offset += entry.getLength()) {
             entry.wrap(frame.getBuffer(), offset);
-            if (limit - offset < LogRecord.HEADER_LENGTH
+            if (link != source
+                    || limit - offset < LogRecord.HEADER_LENGTH
                     || entry.getPayloadLength() < 0
                     || entry.getLength() > limit - offset
                     || entry.getPosition() != position) {
@@ -178,20 +190,12 @@ final class JournalFollower {
             lastProgressNs = loop.getNowNs();
             listener.onEntry(entry);
         }
-        caughtUp = position == entries.savedPosition();
-        sampleLag(entries.savedPosition());
-        updateCurrent();
-    }
-
-    /** Keeps a follower current that never quite reaches the end of a busy journal, but is only briefly behind it. */
-    private void sampleLag(long savedPosition) {
-        if (position >= sampledSavedPosition && position < savedPosition) {
-            if (current) {
-                currentUntilNs = Math.max(currentUntilNs, sampleNs + MAX_CURRENT_LAG_NS);
-            }
-            sampledSavedPosition = savedPosition;
-            sampleNs = loop.getNowNs();
+        link.savedPosition = entries.savedPosition();
+        // A replica that is behind this follower cannot confirm that there are no newer entries.
+        if (link.savedPosition >= position) {
+            confirmedUntilNs = loop.getNowNs() + MAX_CURRENT_LAG_NS;
         }
+        updateCurrent();
     }
 
     private final class ReplicaLink implements ConnectionHandler {
@@ -199,6 +203,7 @@ final class JournalFollower {
         private final Connector connector;
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
+        private long savedPosition;
 
         ReplicaLink(NodeConfig replica, Credentials credentials) {
             replicaName = replica.name();
@@ -213,15 +218,23 @@ final class JournalFollower {
                     && loop.getNowNs() - connection.getLastFrameNs() <= SILENCE_TIMEOUT_NS;
         }
 
-        /** Orders replicas by epoch, and within an epoch puts backups above the primary. */
+        /** Orders replicas by epoch, and within an epoch as lagging ones, the primary, and the other backups. */
         long getRank() {
-            return 2 * epoch + (role == ReplicaRole.BACKUP ? 1 : 0);
+            // While the source has more to send, its saved position may have waited behind the entries.
+            boolean hasBacklog = this == source && position < savedPosition;
+            boolean isLagging = !hasBacklog && history.isBehindBy(savedPosition, MAX_REPLICA_LAG_NS);
+            return 4 * epoch + (isLagging ? 0 : 2) + (role == ReplicaRole.BACKUP ? 1 : 0);
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            connection.append(new WatchSavedPositionEncoder());
         }
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            if (frame.getType() == SavedEntriesDecoder.TEMPLATE_ID && this == source) {
-                onEntries(frame);
+            if (frame.getType() == SavedEntriesDecoder.TEMPLATE_ID) {
+                onEntries(this, frame);
             } else if (frame.getType() == ReplicaStatusDecoder.TEMPLATE_ID) {
                 onStatus(frame.decode(new ReplicaStatusDecoder()));
             } else {
@@ -234,6 +247,7 @@ final class JournalFollower {
             role = ReplicaRole.RECOVERING;
             if (this == source) {
                 LOG.info("{}: lost {}: {}", name, replicaName, message);
+                source = null;
                 checkSource();
             }
         }

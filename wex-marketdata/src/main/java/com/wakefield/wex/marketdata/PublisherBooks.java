@@ -1,59 +1,68 @@
 package com.wakefield.wex.marketdata;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.client.feed.BookPrefetcher;
 import com.wakefield.wex.client.feed.BookSide;
 import com.wakefield.wex.client.feed.TradingStatus;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.marketdata.conflation.BookRecords;
 import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.matching.DepthPrefetcher;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
-import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** A publisher's own copy of its partition's matcher, as the source of its conflated feed. */
-final class PublisherBooks implements BookSource, AutoCloseable {
-    private static final byte ALL_SIDES = -1;
+/**
+ * Publishes the books of a publisher's matcher. It polls the subscribed books, because at a surge nearly all change in
+ * every interval, and tracking changes would cost a cache miss for each order. Each poll covers one slice of the books,
+ * so that it does not delay the journal and the ITCH feed for long.
+ */
+final class PublisherBooks implements BookSource {
+    private static final int SLICE_COUNT = 5;
+    private static final int BATCH_CAPACITY = 32;
 
-    private final MatchingEngine engine = new MatchingEngine(this::onReport);
+    private final EventLoop loop;
+    private final MatchingEngine engine;
     private final Conflator conflator;
     private final BookTopics topics;
-    private final LevelCopier levelCopier = new LevelCopier();
-    private final BookPrefetcher prefetcher = new BookPrefetcher();
+    private final long pollIntervalNs;
+    private final Timer pollTimer;
+    private final DepthPrefetcher levelPrefetcher = new DepthPrefetcher();
+    private final Book scratchBook = new Book(0);
+    private final OrderBook.LevelVisitor bidCopier = createCopier(scratchBook.getBids());
+    private final OrderBook.LevelVisitor askCopier = createCopier(scratchBook.getAsks());
+    private final int[] batchTopicIndexes = new int[BATCH_CAPACITY];
 
-    // By topic. An order book is null until its symbol is listed.
-    private final OrderBook[] orderBooks;
-    private final Book[] books;
+    /** By slice, the timestamp of the first entry since its last poll, or 0 if there was none. */
+    private final long[] sliceChangedSinceNs = new long[SLICE_COUNT];
 
-    // By topic, a bit set of the sides with an event since the last read. Walking a side is most of the cost of
-    // publishing a book.
-    private final byte[] changedSides;
-    private final OrderBookPrefetcher orderBookPrefetcher;
-    private int publishedBookCount;
+    /** By topic. An element is null until its symbol is listed. */
+    private OrderBook[] orderBooks;
+
+    private int nextSlice;
+    private int listedBookCount;
+    private long lastEntryTimestampNs;
     private boolean current;
 
-    PublisherBooks(EventLoop loop, List<Listing> listings) {
-        conflator = new Conflator(loop, listings, this, FeedLimits.DEFAULTS);
-        topics = conflator.getTopics();
-        orderBooks = new OrderBook[topics.getCount()];
-        orderBookPrefetcher = new OrderBookPrefetcher(topics, orderBooks);
-        books = topics.createEmptyBooks();
-        changedSides = new byte[topics.getCount()];
-        Arrays.fill(changedSides, ALL_SIDES);
-    }
+    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+    private long loadedSum;
 
-    MatchingEngine getEngine() {
-        return engine;
+    PublisherBooks(EventLoop loop, MatchingEngine engine, List<Listing> listings, int intervalMs) {
+        this.loop = loop;
+        this.engine = engine;
+        this.conflator = new Conflator(loop, listings, this, FeedLimits.DEFAULTS);
+        this.topics = conflator.getTopics();
+        this.orderBooks = new OrderBook[topics.getCount()];
+        this.pollIntervalNs = MILLISECONDS.toNanos(intervalMs) / SLICE_COUNT;
+        this.pollTimer = loop.createTimer(this::pollNextSlice);
     }
 
     Conflator getConflator() {
@@ -63,112 +72,114 @@ final class PublisherBooks implements BookSource, AutoCloseable {
     /** Sets whether the matcher is at the end of the journal. While it is not, every book is published as stale. */
     void setCurrent(boolean current) {
         this.current = current;
-        engine.getBooks().forEach(book -> publishBook(book, book.getLastEventTimestampNs()));
-    }
-
-    void prefetchOrderBooks(LogRecord entry) {
-        orderBookPrefetcher.prefetchEntry(entry);
-    }
-
-    /** Publishes the books that were listed since the last call, which no report announces. */
-    void publishNewListings() {
-        while (publishedBookCount < engine.getBooks().size()) {
-            publishBook(engine.getBooks().get(publishedBookCount++), 0);
+        addNewListings();
+        for (int topicIndex = 0; topicIndex < topics.getCount(); topicIndex++) {
+            onRequestedDepthChange(topicIndex);
         }
     }
 
-    @Override
-    public void subscribe(int topicIndex) {
-        OrderBook book = engine.findBook(topics.getSymbol(topicIndex));
-        if (book != null) {
-            publishBook(book, 0);
-        }
-    }
-
-    @Override
-    public Book getBook(int topicIndex) {
-        if (changedSides[topicIndex] != 0) {
-            readTotals(topicIndex);
-            readSide(topicIndex, Side.BUY, Book.MAX_DEPTH);
-            readSide(topicIndex, Side.SELL, Book.MAX_DEPTH);
-            changedSides[topicIndex] = 0;
-        }
-        return books[topicIndex];
-    }
-
-    // Each pass is short enough for the cache misses of consecutive books to overlap. getBook repeats the reads.
-    @Override
-    public void prefetchBooks(int[] topicIndexes, int count, int depth) {
-        prefetcher.prefetchBooks(books, topicIndexes, count, Book.MAX_DEPTH);
-        for (int index = 0; index < count; index++) {
-            if (changedSides[topicIndexes[index]] != 0) {
-                readTotals(topicIndexes[index]);
+    /** Notes that the matcher has applied an entry. */
+    void onEntryApplied(long timestampNs) {
+        lastEntryTimestampNs = timestampNs;
+        for (int slice = 0; slice < SLICE_COUNT; slice++) {
+            if (sliceChangedSinceNs[slice] == 0) {
+                sliceChangedSinceNs[slice] = timestampNs;
             }
         }
-        for (int index = 0; index < count; index++) {
-            readSide(topicIndexes[index], Side.BUY, Book.TOP_DEPTH);
-            readSide(topicIndexes[index], Side.SELL, Book.TOP_DEPTH);
+        addNewListings();
+        if (!pollTimer.isScheduled()) {
+            schedulePoll();
         }
     }
 
     @Override
-    public void close() {
-        engine.close();
+    public void onRequestedDepthChange(int topicIndex) {
+        if (isPublished(topicIndex)) {
+            long changedSinceNs = sliceChangedSinceNs[topicIndex / BATCH_CAPACITY % SLICE_COUNT];
+            publishBook(topicIndex, changedSinceNs != 0 ? changedSinceNs : lastEntryTimestampNs);
+        }
     }
 
-    private void publishBook(OrderBook book, long changedSinceNs) {
-        int topicIndex = topics.findIndex(book.getSymbol());
-        if (topicIndex != BookTopics.NO_TOPIC) {
+    private boolean isPublished(int topicIndex) {
+        return topics.getRequestedDepth(topicIndex) > 0 && orderBooks[topicIndex] != null;
+    }
+
+    private void addNewListings() {
+        while (listedBookCount < engine.getBooks().size()) {
+            OrderBook book = engine.getBooks().get(listedBookCount++);
+            int topicIndex = conflator.findOrAddTopic(book.getSymbol());
+            if (topicIndex == orderBooks.length) {
+                orderBooks = Arrays.copyOf(orderBooks, 2 * topics.getCount());
+            }
             orderBooks[topicIndex] = book;
-            changedSides[topicIndex] = ALL_SIDES;
-            conflator.markChanged(topicIndex, changedSinceNs);
+            onRequestedDepthChange(topicIndex);
         }
     }
 
-    private void readTotals(int topicIndex) {
-        OrderBook book = orderBooks[topicIndex];
-        Book target = books[topicIndex];
-        target.setLastEvent(book.getSymbolSequence(), book.getLastEventTimestampNs());
-        target.setTrades(book.getVolume(), book.getTradeCount(), book.getLastTradePrice(), book.getLastTradeQuantity());
-        target.setStatus(TradingStatus.TRADING);
-        target.setStale(!current);
+    /** Aligns to multiples of the interval, so that late timers do not lengthen it. */
+    private void schedulePoll() {
+        pollTimer.schedule(pollIntervalNs - loop.getNowNs() % pollIntervalNs);
     }
 
-    private void readSide(int topicIndex, Side side, int depth) {
-        if ((changedSides[topicIndex] & side.value()) != 0) {
-            Book target = books[topicIndex];
-            levelCopier.copySide(
-                    orderBooks[topicIndex], side, depth, side == Side.BUY ? target.getBids() : target.getAsks());
+    private void pollNextSlice() {
+        for (int startIndex = nextSlice * BATCH_CAPACITY;
+                startIndex < topics.getCount();
+                startIndex += SLICE_COUNT * BATCH_CAPACITY) {
+            pollBatch(startIndex, Math.min(topics.getCount(), startIndex + BATCH_CAPACITY));
+        }
+        sliceChangedSinceNs[nextSlice] = 0;
+        nextSlice = (nextSlice + 1) % SLICE_COUNT;
+        if (sliceChangedSinceNs[nextSlice] != 0) {
+            schedulePoll();
         }
     }
 
-    private void onReport(ReportDecoder report) {
-        // A standby has no subscriptions and tracks no changes: a topic's first subscriber causes a whole read.
-        if (!conflator.hasSubscriptions() || report.symbolSequence() == 0) {
-            return;
-        }
-        int topicIndex = topics.findIndex(report.symbol());
-        if (topicIndex != BookTopics.NO_TOPIC) {
-            byte sides = changedSides[topicIndex];
-            changedSides[topicIndex] = (byte) (sides | report.sideRaw());
-            if (sides == 0) {
-                conflator.markChanged(topicIndex, report.timestampNs());
+    /** Each step has a short loop of its own, so that the cache misses of the books overlap. */
+    private void pollBatch(int startIndex, int endIndex) {
+        int count = 0;
+        for (int topicIndex = startIndex; topicIndex < endIndex; topicIndex++) {
+            if (isPublished(topicIndex)) {
+                batchTopicIndexes[count++] = topicIndex;
             }
         }
+        BookRecords records = topics.getRecords();
+        for (int index = 0; index < count; index++) {
+            OrderBook book = orderBooks[batchTopicIndexes[index]];
+            loadedSum += book.getSymbolSequence() + book.getTradeCount() + records.loadTop(batchTopicIndexes[index]);
+        }
+        int changedCount = 0;
+        for (int index = 0; index < count; index++) {
+            int topicIndex = batchTopicIndexes[index];
+            if (orderBooks[topicIndex].getSymbolSequence() != records.getSequence(topicIndex)) {
+                batchTopicIndexes[changedCount++] = topicIndex;
+            }
+        }
+        for (int index = 0; index < changedCount; index++) {
+            int topicIndex = batchTopicIndexes[index];
+            levelPrefetcher.addBook(orderBooks[topicIndex], topics.getRequestedDepth(topicIndex));
+        }
+        levelPrefetcher.loadLevels();
+        for (int index = 0; index < changedCount; index++) {
+            publishBook(batchTopicIndexes[index], sliceChangedSinceNs[nextSlice]);
+        }
     }
 
-    private static final class LevelCopier implements OrderBook.LevelVisitor {
-        private @Nullable BookSide target;
+    private void publishBook(int topicIndex, long changedSinceNs) {
+        OrderBook book = orderBooks[topicIndex];
+        int depth = topics.getRequestedDepth(topicIndex);
+        scratchBook.setLastEvent(book.getSymbolSequence(), book.getLastEventTimestampNs());
+        scratchBook.setTrades(
+                book.getVolume(), book.getTradeCount(), book.getLastTradePrice(), book.getLastTradeQuantity());
+        scratchBook.setStatus(TradingStatus.of(book.getStatus()));
+        scratchBook.setStale(!current);
+        scratchBook.getBids().clear();
+        scratchBook.getAsks().clear();
+        book.forEachLevel(Side.BUY, depth, bidCopier);
+        book.forEachLevel(Side.SELL, depth, askCopier);
+        conflator.publishBook(topicIndex, scratchBook, depth, changedSinceNs);
+    }
 
-        void copySide(OrderBook book, Side side, int depth, BookSide target) {
-            this.target = target;
-            target.clear();
-            book.forEachLevel(side, depth, this);
-        }
-
-        @Override
-        public void onLevel(int levelIndex, int price, long quantity, int orderCount) {
-            requireNonNull(target).addLevel(price, quantity, orderCount);
-        }
+    private static OrderBook.LevelVisitor createCopier(BookSide target) {
+        return (levelIndex, price, quantity, orderCount) -> target.addLevel(price, quantity, orderCount);
     }
 }

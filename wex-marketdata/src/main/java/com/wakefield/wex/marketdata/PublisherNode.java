@@ -1,11 +1,13 @@
 package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
+import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
@@ -21,7 +23,9 @@ import java.util.List;
 public final class PublisherNode implements ManagedNode {
     private final EventLoop loop;
     private final MarketMetrics marketMetrics = new MarketMetrics();
+    private final MatchingEngine engine = new MatchingEngine(report -> {});
     private final PublisherBooks books;
+    private final ReadinessMonitor readinessMonitor;
     private final ItchFeed itchFeed;
     private final Checkpointer checkpointer;
     private final BinaryFeedServer feedServer;
@@ -33,11 +37,12 @@ public final class PublisherNode implements ManagedNode {
         List<Listing> listings = cluster.listings().stream()
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
-        books = new PublisherBooks(loop, listings);
-        books.getEngine().reserveCapacity(cluster.settings().reservedOrders());
-        itchFeed = new ItchFeed(loop, disk, cluster, node, books.getEngine());
-        checkpointer = new Checkpointer(loop, disk, cluster, node, books.getEngine(), itchFeed);
+        books = new PublisherBooks(loop, engine, listings, cluster.settings().feedIntervalMs());
+        engine.reserveCapacity(cluster.settings().reservedOrders());
+        itchFeed = new ItchFeed(loop, disk, cluster, node, engine);
+        checkpointer = new Checkpointer(loop, disk, cluster, node, engine, itchFeed);
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
+        readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         drain = new ClientDrain(loop);
         follower = new JournalFollower(loop, cluster, node, checkpointer.restoreState(), new JournalListener());
     }
@@ -50,12 +55,19 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         books.getConflator().collectMetrics(sink);
-        marketMetrics.collectMetrics(sink, books.getEngine(), loop.getNowNs());
+        marketMetrics.collectMetrics(sink, engine, loop.getNowNs());
     }
 
     @Override
     public boolean isReady() {
         return !drain.hasStarted() && follower.isCurrent();
+    }
+
+    @Override
+    public void onConfigChange(ClusterConfig config) {
+        readinessMonitor.setCluster(config);
+        feedServer.setAccounts(config.getAccounts(AccessProtocol.FEED));
+        itchFeed.setAccounts(config.getAccounts(AccessProtocol.ITCH));
     }
 
     @Override
@@ -71,17 +83,24 @@ public final class PublisherNode implements ManagedNode {
 
     @Override
     public void close() {
-        books.close();
+        engine.close();
         itchFeed.close();
+    }
+
+    private void onReadiness(Readiness readiness) {
+        feedServer.setReadiness(readiness);
+        if (readiness == Readiness.LOCAL_OUTAGE) {
+            itchFeed.disconnectReaders();
+        }
     }
 
     private final class JournalListener implements JournalFollower.Listener {
 
         @Override
         public void onEntry(LogRecord entry) {
-            books.prefetchOrderBooks(entry);
+
             itchFeed.applyEntry(entry);
-            books.publishNewListings();
+            books.onEntryApplied(entry.getTimestampNs());
             checkpointer.onEntryApplied(entry);
             loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - entry.getTimestampNs());
         }
@@ -90,7 +109,7 @@ public final class PublisherNode implements ManagedNode {
         public void onCurrentChange(boolean current) {
             books.setCurrent(current);
             itchFeed.setCurrent(current);
-            feedServer.setReady(current);
+            readinessMonitor.setHasUpstream(current);
         }
     }
 }

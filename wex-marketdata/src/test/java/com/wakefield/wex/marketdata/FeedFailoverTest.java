@@ -2,12 +2,14 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Endpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,13 +47,13 @@ class FeedFailoverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0"})
-    void shouldLeaveAQuarterOfTheCatchUpLimitAfterASilentUpstreamFailure(String nodeName) {
+    @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0", "relay-2-0"})
+    void shouldLeaveHalfOfTheCatchUpLimitAfterASilentFailure(String nodeName) {
         startFeed(1);
 
         feed.getProcess(nodeName).pause();
         feed.tradeFor(100);
-        feed.runFor(650);
+        feed.runFor(400);
 
         assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
     }
@@ -81,11 +83,51 @@ class FeedFailoverTest {
 
         feed.simulation.getNetwork().partition("relay-2-0", "relay-1-0");
         feed.simulation.getNetwork().partition("relay-2-0", "relay-1-1");
-        feed.tradeFor(1_000);
-        feed.simulation.runFor(Duration.ofNanos(FailoverOptions.DEFAULTS.probeIntervalNs()));
+        feed.tradeFor(100);
+        feed.runFor(650);
 
         assertThat(subscribers.get(0).staleCount).isPositive();
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    @Test
+    void shouldKeepSubscribersWhereTheyAreWhileEveryRelayLacksItsUpstream() {
+        startFeed(1);
+        List<Endpoint> expectedServers = getServers();
+
+        Stream.of("publisher-0-0", "publisher-0-1").map(feed::getProcess).forEach(SimulatedProcess::crash);
+        feed.tradeFor(2_000);
+        feed.startNode("publisher-0-1");
+
         waitUntilAllAreCurrent();
+        assertThat(getServers()).isEqualTo(expectedServers);
+    }
+
+    @Test
+    void shouldLeaveAResponsiveReplicaThatGetsNoEntries() {
+        startFeed(1);
+
+        feed.getReplica(1).stopReplicating();
+        feed.getReplica(2).stopReplicating();
+        feed.tradeFor(100);
+        feed.runFor(250);
+
+        assertThat(subscribers).allMatch(subscriber -> subscriber.isCurrent() && subscriber.staleCount == 0);
+    }
+
+    @Test
+    void shouldFailOverSoonAfterResumingOnAFrozenRelay() {
+        startFeed(1);
+        VerifyingSubscriber subscriber = subscribers.get(0);
+        subscriber.process.execute(() -> subscriber.client.setReadEnabled(false));
+        feed.tradeFor(2_000);
+        assertThat(subscriber.staleCount).isZero();
+
+        feed.getProcess("relay-2-0").pause();
+        subscriber.process.execute(() -> subscriber.client.setReadEnabled(true));
+        feed.runFor(500);
+
+        assertThat(subscriber.isCurrent()).isTrue();
     }
 
     @Test
@@ -94,10 +136,11 @@ class FeedFailoverTest {
         for (String parent : List.of("relay-1-0", "relay-1-1")) {
             feed.simulation.getNetwork().getLink(parent, "relay-2-1").setBlocked(true);
         }
-        feed.tradeFor(200);
+        TestClusters.SYMBOLS.forEach(symbol -> feed.partition.enterOrder(symbol, Side.BUY, 100, 100_000));
+        feed.runFor(15);
 
         feed.getProcess("relay-2-0").crash();
-        feed.runFor(300);
+        feed.runFor(205);
 
         assertThat(subscribers.get(0).client.isReady()).isTrue();
         assertThat(subscribers.get(0).isEveryBookStale()).isTrue();
@@ -134,6 +177,12 @@ class FeedFailoverTest {
         feed = new SimulatedFeed(seed, 2, 2);
         subscribers = List.of(feed.subscribeToAll(0, 10, 0), feed.subscribeToAll(1, 1, 20));
         feed.tradeFor(200);
+    }
+
+    private List<Endpoint> getServers() {
+        return subscribers.stream()
+                .map(subscriber -> subscriber.client.findServer())
+                .toList();
     }
 
     private void repairNode(String name) {

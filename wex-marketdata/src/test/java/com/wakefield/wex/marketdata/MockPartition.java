@@ -167,7 +167,7 @@ final class MockPartition {
         for (int depth : List.of(Book.TOP_DEPTH, Book.MAX_DEPTH)) {
             Book book = new Book(symbol);
             book.setLastEvent(source.getSymbolSequence(), 0);
-            book.setStatus(TradingStatus.TRADING);
+            book.setStatus(TradingStatus.of(source.getStatus()));
             book.setTrades(
                     source.getVolume(),
                     source.getTradeCount(),
@@ -188,11 +188,14 @@ final class MockPartition {
         private final Map<Connection, Long> positions = new LinkedHashMap<>();
         private ReplicaRole role;
         private long lastSubscribedPosition = -1;
+        private long maxSavedPosition = Long.MAX_VALUE;
 
         MockReplica(EventLoop loop, NodeConfig node, ReplicaRole role) {
             this.role = role;
             loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, this);
             loop.createTimer(() -> positions.replaceAll(this::sendEntries)).scheduleRepeating(MILLISECONDS.toNanos(1));
+            loop.createTimer(() -> connections.forEach(this::sendSavedPosition))
+                    .scheduleRepeating(MILLISECONDS.toNanos(50));
         }
 
         int getSubscriberCount() {
@@ -201,6 +204,11 @@ final class MockPartition {
 
         long getLastSubscribedPosition() {
             return lastSubscribedPosition;
+        }
+
+        /** Makes this replica responsive but without new entries, like a backup that is cut off from its primary. */
+        void stopReplicating() {
+            maxSavedPosition = endPosition;
         }
 
         void setRole(ReplicaRole role) {
@@ -231,9 +239,12 @@ final class MockPartition {
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            lastSubscribedPosition = frame.decode(new SubscribeJournalDecoder()).position();
-            positions.put(connection, lastSubscribedPosition);
-            connection.append(new SavedEntriesEncoder()).savedPosition(endPosition);
+            if (frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
+                lastSubscribedPosition =
+                        frame.decode(new SubscribeJournalDecoder()).position();
+                positions.put(connection, lastSubscribedPosition);
+            }
+            sendSavedPosition(connection);
         }
 
         @Override
@@ -242,15 +253,25 @@ final class MockPartition {
             positions.remove(connection);
         }
 
+        private long getSavedPosition() {
+            return Math.min(endPosition, maxSavedPosition);
+        }
+
+        private void sendSavedPosition(Connection connection) {
+            if (role != ReplicaRole.RECOVERING) {
+                connection.append(new SavedEntriesEncoder()).savedPosition(getSavedPosition());
+            }
+        }
+
         private long sendEntries(Connection connection, long startPosition) {
             long position = startPosition;
             for (int count = 0;
-                    count < ENTRIES_PER_MS && position < endPosition && role != ReplicaRole.RECOVERING;
+                    count < ENTRIES_PER_MS && position < getSavedPosition() && role != ReplicaRole.RECOVERING;
                     count++) {
                 UnsafeBuffer entry = entries.get(position);
                 connection
                         .append(new SavedEntriesEncoder(), entry, 0, entry.capacity())
-                        .savedPosition(endPosition);
+                        .savedPosition(getSavedPosition());
                 position += entry.capacity();
             }
             return position;

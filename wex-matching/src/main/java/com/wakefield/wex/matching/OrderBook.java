@@ -108,6 +108,10 @@ public final class OrderBook {
         }
     }
 
+    long getAddress() {
+        return book;
+    }
+
     int getLastOrReferencePrice() {
         return tradeCount == 0 ? referencePrice : lastTradePrice;
     }

@@ -106,8 +106,10 @@ final class PriceLevels {
     int forEachLevel(long side, int maxLevelCount, OrderBook.LevelVisitor visitor) {
         int count = 0;
         int endKey = LevelWindow.getEndKey(BookSide.getWindow(side));
-        for (int key = BookSide.getBestKey(side); key < endKey && count < maxLevelCount; key = findNextKey(side, key)) {
+        int key = BookSide.getBestKey(side);
+        while (key < endKey && count < maxLevelCount) {
             Level.visitLevel(getLevel(side, key), count++, BookSide.toPrice(side, key), visitor);
+            key = count < maxLevelCount ? findNextKey(side, key) : NO_KEY;
         }
         return count < maxLevelCount ? trie.forEachLevel(side, endKey, count, maxLevelCount, visitor) : count;
     }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -7,20 +9,27 @@ import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
+import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
+import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the gateways and publishers that connect to a replica. A connection's first message says which it is. */
 final class LinkServer implements Acceptor {
     /** The input rate that credit is sized for. Credit returns only as inputs are matched, so this bounds queueing. */
     private static final int CAPACITY_PER_MS = 4_000;
+
+    /** Publishers compare the replicas' saved positions, to notice a frozen or lagging source. */
+    private static final long POSITION_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
     private final EventLoop loop;
     private final ClusterConfig config;
@@ -32,6 +41,8 @@ final class LinkServer implements Acceptor {
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
     private final List<JournalStream> journalStreams = new ArrayList<>();
+    private final Set<Connection> positionWatchers = new LinkedHashSet<>();
+    private final SavedEntriesEncoder positionEncoder = new SavedEntriesEncoder();
     private int activeLinkCount;
     private long deliveredPosition;
 
@@ -44,6 +55,8 @@ final class LinkServer implements Acceptor {
         this.sequencer = sequencer;
         this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
+        loop.createTimer(() -> positionWatchers.forEach(this::sendSavedPosition))
+                .scheduleRepeating(POSITION_INTERVAL_NS);
     }
 
     /** Returns the journal position up to which reports may have been sent. */
@@ -93,6 +106,12 @@ final class LinkServer implements Acceptor {
         return new LinkHandler();
     }
 
+    private void sendSavedPosition(Connection connection) {
+        if (replica.getServingRole() != ReplicaRole.RECOVERING) {
+            connection.append(positionEncoder).savedPosition(replica.getSavedPosition());
+        }
+    }
+
     private void sendStatus(Connection connection) {
         connection
                 .append(new ReplicaStatusEncoder())
@@ -121,6 +140,9 @@ final class LinkServer implements Acceptor {
                 journalStream =
                         new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
                 journalStreams.add(journalStream);
+            } else if (frame.getType() == WatchSavedPositionDecoder.TEMPLATE_ID) {
+                positionWatchers.add(connection);
+                sendSavedPosition(connection);
             } else {
                 throw frame.createUnexpectedTypeException();
             }
@@ -130,6 +152,7 @@ final class LinkServer implements Acceptor {
         public void onClose(Connection connection, DisconnectReason reason, String message) {
             connections.remove(connection);
             disconnectMonitor.onLinkClose(connection);
+            positionWatchers.remove(connection);
             journalStreams.remove(journalStream);
             if (gatewayLink != null) {
                 gatewayLink.unsubscribeAll();

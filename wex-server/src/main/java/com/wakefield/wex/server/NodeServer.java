@@ -15,6 +15,7 @@ import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
@@ -123,6 +124,8 @@ public final class NodeServer {
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
         if (config.settings().warmUp() && spinNs > 0) {
             LOG.info("warmed up with {} reports", OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config));
+        } else if (config.settings().warmUp() && cpuPlan.spinNs() > 0) {
+            LOG.info("warmed up with {} books", FeedWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
         ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config, nodeConfig);
         OperationRegistry registry =

@@ -2,7 +2,6 @@ package com.wakefield.wex.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
@@ -22,12 +21,8 @@ final class SimulatedExchange implements AutoCloseable {
     /** Longer than the idle timeout of a connection followed by the longest reconnection delays. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
 
-    /**
-     * A subscriber whose relay is alive but has no upstream tries another one only once per probe interval. The relay
-     * gets one second to detect the failure, and the subscriber one to catch up.
-     */
-    private static final Duration FEED_FAILOVER_TIMEOUT =
-            Duration.ofSeconds(2).plusNanos(FailoverOptions.DEFAULTS.probeIntervalNs());
+    /** A subscriber may be in a connection attempt to a host that was down, or in the backoff after one. */
+    private static final Duration FEED_FAILOVER_TIMEOUT = Duration.ofSeconds(6);
 
     private static final Duration FEED_CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);

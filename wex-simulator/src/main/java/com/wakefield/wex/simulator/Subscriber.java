@@ -3,7 +3,6 @@ package com.wakefield.wex.simulator;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.MemoryHistory;
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.client.feed.BookSide;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedClient;
 import com.wakefield.wex.client.feed.FeedOptions;
@@ -12,7 +11,6 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +70,7 @@ final class Subscriber extends SupervisedProcess {
             RunLog.count(book.isStale() ? "subscriber: stale book" : "subscriber: book");
             long nowNs = process.getLoop().getClock().getWallClockNs();
             history.getWriter()
-                    .recordBook(index, book.getSymbol(), book.getSequence(), depth, computeDigest(book), nowNs);
+                    .recordBook(index, book.getSymbol(), book.getSequence(), depth, BookDigest.hashBook(book), nowNs);
         });
         client = started;
         process.addExitHook(() -> client = null);
@@ -83,21 +81,5 @@ final class Subscriber extends SupervisedProcess {
             listings = listings.subList(0, 1 + random.nextInt(listings.size()));
             listings.forEach(listing -> started.subscribe(Symbols.encode(listing.symbol())));
         }
-    }
-
-    private static long computeDigest(Book book) {
-        return BookDigest.hashTotals(
-                        book.getLastTradePrice(), book.getLastTradeQuantity(), book.getVolume(), book.getTradeCount())
-                + hashLevels(Side.BUY, book.getBids())
-                + hashLevels(Side.SELL, book.getAsks());
-    }
-
-    private static long hashLevels(Side side, BookSide levels) {
-        long hash = 0;
-        for (int level = 0; level < levels.getLevelCount(); level++) {
-            hash += BookDigest.hashLevel(
-                    side, level, levels.getPrice(level), levels.getQuantity(level), levels.getOrderCount(level));
-        }
-        return hash;
     }
 }

@@ -89,6 +89,20 @@ public final class Connection {
         output.getBuffer().putBytes(outputOffset, frames, offset, length);
     }
 
+    /**
+     * Writes whole frames now, and empties {@code frames}. Unless output is pending, it bypasses this connection's
+     * buffer, which among thousands is not in the CPU cache.
+     */
+    public void sendFrames(OutputBuffer frames) {
+        if (state == State.OPEN && output.getPendingBytes() == 0) {
+            writeToSocket(frames);
+        }
+        if (frames.getPendingBytes() > 0) {
+            appendFrames(frames.getBuffer(), frames.getStartOffset(), frames.getPendingBytes());
+            frames.clear();
+        }
+    }
+
     /** Returns the number of bytes appended and not yet accepted by the socket. */
     public int getPendingBytes() {
         return output.getPendingBytes();
@@ -224,19 +238,23 @@ public final class Connection {
         if (state == State.CLOSED || output.getPendingBytes() == 0) {
             return;
         }
-        try {
-            output.writeTo(socket);
-        } catch (IOException e) {
-            // The read side reports the failure, after any Disconnect message that explains it.
-            output.clear();
-            setReadEnabled(true);
-        }
-        wroteSinceHeartbeatCheck = true;
+        writeToSocket(output);
         boolean hasPendingBytes = output.getPendingBytes() > 0;
         if (writeBlocked != hasPendingBytes) {
             writeBlocked = hasPendingBytes;
             socket.setInterest(readEnabled, writeBlocked);
         }
+    }
+
+    private void writeToSocket(OutputBuffer source) {
+        try {
+            source.writeTo(socket);
+        } catch (IOException e) {
+            // The read side reports the failure, after any Disconnect message that explains it.
+            source.clear();
+            setReadEnabled(true);
+        }
+        wroteSinceHeartbeatCheck = true;
     }
 
     private void checkHeartbeats() {

@@ -26,6 +26,10 @@ public final class OutputBuffer {
         return endOffset - startOffset;
     }
 
+    int getStartOffset() {
+        return startOffset;
+    }
+
     /** Reserves {@code length} bytes and returns their offset in {@link #getBuffer()}, valid until the next call. */
     public int claim(int length) {
         if (length > buffer.capacity() - endOffset) {

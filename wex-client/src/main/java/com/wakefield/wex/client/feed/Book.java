@@ -1,5 +1,6 @@
 package com.wakefield.wex.client.feed;
 
+import com.wakefield.wex.protocol.BookView;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 
@@ -7,13 +8,13 @@ import com.wakefield.wex.protocol.Symbols;
  * The best price levels and the trade totals of one symbol, as of one symbol sequence. Prices are in units of $0.0001,
  * and level 0 is the best. Instances are mutable and reused, so that an update does not allocate.
  */
-public final class Book {
+public final class Book implements BookView {
     public static final int TOP_DEPTH = 1;
     public static final int MAX_DEPTH = 10;
 
     private final long symbol;
-    private final BookSide bids = new BookSide();
-    private final BookSide asks = new BookSide();
+    private final BookSide bids;
+    private final BookSide asks;
     private long sequence;
     private long timestampNs;
     private long volume;
@@ -25,17 +26,25 @@ public final class Book {
 
     /** Creates an empty book for {@code symbol}, which is in the wire form of {@link Symbols}. */
     public Book(long symbol) {
+        this(symbol, MAX_DEPTH);
+    }
+
+    Book(long symbol, int depth) {
         this.symbol = symbol;
+        this.bids = new BookSide(depth);
+        this.asks = new BookSide(depth);
     }
 
     public long getSymbol() {
         return symbol;
     }
 
+    @Override
     public BookSide getBids() {
         return bids;
     }
 
+    @Override
     public BookSide getAsks() {
         return asks;
     }
@@ -50,19 +59,22 @@ public final class Book {
         return timestampNs;
     }
 
-    /** Returns the number of shares traded today. */
+    @Override
     public long getVolume() {
         return volume;
     }
 
+    @Override
     public long getTradeCount() {
         return tradeCount;
     }
 
+    @Override
     public int getLastTradePrice() {
         return lastTradePrice;
     }
 
+    @Override
     public int getLastTradeQuantity() {
         return lastTradeQuantity;
     }

@@ -8,6 +8,9 @@ import org.agrona.DirectBuffer;
  * length of its images.
  */
 public final class BookCodec {
+    /** Version 2 added {@link TradingStatus#HALTED}. */
+    public static final byte FORMAT_VERSION = 2;
+
     /** An upper bound on the length of an encoded book. */
     public static final int MAX_LENGTH = 512;
 

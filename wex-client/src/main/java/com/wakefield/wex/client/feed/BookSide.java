@@ -1,32 +1,38 @@
 package com.wakefield.wex.client.feed;
 
+import com.wakefield.wex.protocol.BookView;
 import com.wakefield.wex.protocol.Prices;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Up to {@link Book#MAX_DEPTH} price levels of one side of a {@link Book}, best first. */
-public final class BookSide {
+public final class BookSide implements BookView.Levels {
     private static final int WORDS_PER_LEVEL = 2;
-    private static final int WORDS_PER_CACHE_LINE = 8;
 
     // Per level: the price above the order count, then the quantity. One array keeps a side in three cache lines.
-    private final long[] words = new long[WORDS_PER_LEVEL * Book.MAX_DEPTH];
+    private final long[] words;
     private int levelCount;
 
-    BookSide() {}
+    BookSide(int depth) {
+        words = new long[WORDS_PER_LEVEL * depth];
+    }
 
+    @Override
     public int getLevelCount() {
         return levelCount;
     }
 
+    @Override
     public int getPrice(int level) {
         return (int) (words[getWordIndex(level)] >> Integer.SIZE);
     }
 
+    @Override
     public int getOrderCount(int level) {
         return (int) words[getWordIndex(level)];
     }
 
+    @Override
     public long getQuantity(int level) {
         return words[getWordIndex(level) + 1];
     }
@@ -56,13 +62,9 @@ public final class BookSide {
         System.arraycopy(source.words, 0, words, 0, WORDS_PER_LEVEL * levelCount);
     }
 
-    /** Reads a word from each cache line of the best {@code depth} levels, and returns their sum. */
-    long loadLevels(int depth) {
-        return depth == Book.TOP_DEPTH
-                ? words[1]
-                : words[WORDS_PER_CACHE_LINE / 2]
-                        + words[WORDS_PER_CACHE_LINE * 3 / 2]
-                        + words[WORDS_PER_LEVEL * Book.MAX_DEPTH - 1];
+    /** Reads a word from each cache line of the levels, and returns their sum. */
+    long loadLevels() {
+        return words[words.length / 2] + words[words.length - 1];
     }
 
     boolean isLevelEqual(int level, BookSide other, int otherLevel) {

@@ -6,12 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * When a {@link FeedClient} looks for another server.
  *
- * @param silenceTimeoutNs books become stale after this long without input; a server is silent for 500 ms at most
- * @param probeIntervalNs the longest delay between attempts on other servers while the current one is not ready
+ * @param silenceTimeoutNs books become stale after this long without input; a server is silent for 300 ms at most
+ * @param probeIntervalNs the longest delay between connection attempts while the current server is not ready
  */
 public record FailoverOptions(long silenceTimeoutNs, long probeIntervalNs) {
-    /** Probes rarely, because the loss of a partition makes every subscriber of every relay probe at once. */
-    public static final FailoverOptions DEFAULTS = new FailoverOptions(MILLISECONDS.toNanos(750), SECONDS.toNanos(10));
+    /**
+     * Probes rarely, because the loss of a partition makes every relay unready at once. A relay whose outage is its own
+     * says so, and its subscribers then move immediately.
+     */
+    public static final FailoverOptions DEFAULTS = new FailoverOptions(MILLISECONDS.toNanos(400), SECONDS.toNanos(10));
 
     public FailoverOptions {
         if (silenceTimeoutNs <= 0 || probeIntervalNs <= 0) {

@@ -1,13 +1,12 @@
 package com.wakefield.wex.client.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.codec.BookUpdateBatchDecoder;
 import com.wakefield.wex.protocol.codec.BookUpdateDecoder;
-import com.wakefield.wex.protocol.codec.FeedPingDecoder;
-import com.wakefield.wex.protocol.codec.FeedPongEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
@@ -15,11 +14,10 @@ import com.wakefield.wex.protocol.codec.UnsubscribeBookEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import java.util.ArrayList;
+import com.wakefield.wex.transport.Timer;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongObjConsumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +29,9 @@ public final class FeedClient implements AutoCloseable {
     /** Up to this many books are all prefetched when a read has an update, because most of them usually follow. */
     private static final int MAX_PREFETCHED_BOOK_COUNT = 32;
 
+    /** After a silence, most books are sent within an interval anyway. The others are requested after this delay. */
+    private static final long RESUME_DELAY_NS = MILLISECONDS.toNanos(250);
+
     /** The codec's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
     private static final ThreadLocal<BookCodec> CODEC = ThreadLocal.withInitial(BookCodec::new);
 
@@ -38,15 +39,15 @@ public final class FeedClient implements AutoCloseable {
     private final FeedListener listener;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
-    private final BookPrefetcher prefetcher = new BookPrefetcher();
-    private final LongObjConsumer<Subscription> prefetchAction = (symbol, subscription) -> prefetchBook(subscription);
-    private final LongArrayList batchSymbols = new LongArrayList();
-    private final List<@Nullable Subscription> batchSubscriptions = new ArrayList<>();
-    private final Frame batchedFrame = new Frame();
-    private final BookUpdateBatchDecoder batchDecoder = new BookUpdateBatchDecoder();
     private final BookUpdateDecoder updateDecoder = new BookUpdateDecoder();
-    private final FeedPingDecoder pingDecoder = new FeedPingDecoder();
-    private final FeedPongEncoder pongEncoder = new FeedPongEncoder();
+    private final Timer resumeTimer;
+
+    /** The books to prefetch, or null after the subscriptions have changed. */
+    private Subscription @Nullable [] prefetchedSubscriptions;
+
+    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+    private long loadedSum;
+
     private boolean subscribedToAll;
     private long prefetchedReadNs;
 
@@ -54,8 +55,8 @@ public final class FeedClient implements AutoCloseable {
         private final Book book;
         private boolean hasImage;
 
-        Subscription(long symbol) {
-            book = new Book(symbol);
+        Subscription(long symbol, int depth) {
+            book = new Book(symbol, depth);
         }
     }
 
@@ -63,7 +64,14 @@ public final class FeedClient implements AutoCloseable {
     public FeedClient(EventLoop loop, FeedOptions options, FeedListener listener) {
         this.conflation = options.conflation();
         this.listener = listener;
-        this.connector = new FeedConnector(loop, options, new ConnectorHandler(), listener);
+        this.resumeTimer = loop.createTimer(this::requestStaleBooks);
+        this.connector = new FeedConnector(
+                loop,
+                options.servers(),
+                options.credentials(),
+                options.tradingDay(),
+                options.failover(),
+                new ConnectorHandler());
     }
 
     /** Subscribes to a symbol in the wire form of {@link Symbols}, or to {@link Symbols#ALL}. May be repeated. */
@@ -72,7 +80,7 @@ public final class FeedClient implements AutoCloseable {
             subscribedToAll = true;
             sendSubscribe(symbol, 0);
         } else {
-            requestImage(subscriptions.computeIfAbsent(symbol, Subscription::new));
+            requestImage(findOrAddSubscription(symbol));
         }
     }
 
@@ -90,6 +98,7 @@ public final class FeedClient implements AutoCloseable {
                     "cannot unsubscribe from " + Symbols.decode(symbol) + " while subscribed to all symbols");
         }
         subscriptions.remove(symbol);
+        prefetchedSubscriptions = null;
         Connection connection = connector.findConnection();
         if (connection != null) {
             connection.append(new UnsubscribeBookEncoder()).symbol(symbol);
@@ -112,8 +121,17 @@ public final class FeedClient implements AutoCloseable {
         return connector.isReady();
     }
 
+    /**
+     * Pauses or resumes reading. The server conflates meanwhile, so the books are soon current again. A pause does not
+     * count as the server's silence.
+     */
+    public void setReadEnabled(boolean enabled) {
+        connector.setReadEnabled(enabled);
+    }
+
     @Override
     public void close() {
+        resumeTimer.cancel();
         connector.close();
     }
 
@@ -128,42 +146,29 @@ public final class FeedClient implements AutoCloseable {
         sendSubscribe(subscription.book.getSymbol(), subscription.book.getSequence());
     }
 
-    private void prefetchBook(@Nullable Subscription subscription) {
-        if (subscription != null) {
-            prefetcher.prefetchBook(subscription.book, conflation.depth());
-        }
+    private void requestStaleBooks() {
+        subscriptions.values().stream()
+                .filter(subscription -> subscription.book.isStale())
+                .forEach(this::requestImage);
     }
 
+    private Subscription findOrAddSubscription(long symbol) {
+        prefetchedSubscriptions = null;
+        return subscriptions.computeIfAbsent(symbol, added -> new Subscription(added, conflation.depth()));
+    }
+
+    /** Overlaps the cache misses of the books, which a thread with thousands of clients has on every read. */
     private void prefetchOncePerRead(Connection connection) {
-        if (prefetchedReadNs != connection.getLastFrameNs() && subscriptions.size() <= MAX_PREFETCHED_BOOK_COUNT) {
-            prefetchedReadNs = connection.getLastFrameNs();
-            subscriptions.forEachLong(prefetchAction);
+        if (prefetchedReadNs == connection.getLastFrameNs() || subscriptions.size() > MAX_PREFETCHED_BOOK_COUNT) {
+            return;
         }
-    }
-
-    // Each step has a loop of its own, so that the cache misses of the books overlap.
-    private void onBatch(Frame batch) {
-        batchSymbols.clear();
-        batchSubscriptions.clear();
-        int startOffset = batch.getPayloadOffset(batch.decode(batchDecoder));
-        int endOffset = batch.getOffset() + batch.getLength();
-        for (int offset = startOffset; offset < endOffset; offset += batchedFrame.getLength()) {
-            if (endOffset - offset < Frame.HEADER_LENGTH
-                    || batchedFrame.wrap(batch.getBuffer(), offset).getLength() > endOffset - offset
-                    || batchedFrame.getType() != BookUpdateDecoder.TEMPLATE_ID) {
-                throw new ProtocolException(
-                        "BookUpdateBatch has no whole BookUpdate at payload offset " + (offset - startOffset));
-            }
-            batchSymbols.addLong(batchedFrame.decode(updateDecoder).symbol());
+        prefetchedReadNs = connection.getLastFrameNs();
+        if (prefetchedSubscriptions == null) {
+            prefetchedSubscriptions = subscriptions.values().toArray(Subscription[]::new);
         }
-        for (int index = 0; index < batchSymbols.size(); index++) {
-            batchSubscriptions.add(subscriptions.get(batchSymbols.getLong(index)));
-        }
-        for (int index = 0; index < batchSubscriptions.size(); index++) {
-            prefetchBook(batchSubscriptions.get(index));
-        }
-        for (int offset = startOffset; offset < endOffset; offset += batchedFrame.getLength()) {
-            onUpdate(batchedFrame.wrap(batch.getBuffer(), offset));
+        for (Subscription subscription : prefetchedSubscriptions) {
+            loadedSum += subscription.book.getBids().loadLevels()
+                    + subscription.book.getAsks().loadLevels();
         }
     }
 
@@ -174,8 +179,7 @@ public final class FeedClient implements AutoCloseable {
             if (!subscribedToAll) {
                 return;
             }
-            subscription = new Subscription(update.symbol());
-            subscriptions.put(update.symbol(), subscription);
+            subscription = findOrAddSubscription(update.symbol());
         }
         Book book = subscription.book;
         long changedSinceNs = update.changedSinceNs() != 0 ? update.changedSinceNs() : book.getTimestampNs();
@@ -208,10 +212,10 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onActivate(Connection connection) {
             connection
-                    .append(new OpenFeedEncoder())
+                    .append(new OpenFeedEncoder(), new UnsafeBuffer(new byte[] {BookCodec.FORMAT_VERSION}), 0, 1)
                     .intervalMs(conflation.intervalMs())
                     .depth((short) conflation.depth());
-            onResume();
+            subscriptions.values().forEach(FeedClient.this::requestImage);
             if (subscribedToAll) {
                 sendSubscribe(Symbols.ALL, 0);
             }
@@ -225,7 +229,17 @@ public final class FeedClient implements AutoCloseable {
 
         @Override
         public void onResume() {
-            subscriptions.values().forEach(FeedClient.this::requestImage);
+            resumeTimer.schedule(RESUME_DELAY_NS);
+        }
+
+        @Override
+        public void onReadyChange(boolean ready) {
+            listener.onReadyChange(ready);
+        }
+
+        @Override
+        public void onConnectionError(Endpoint server, DisconnectReason reason, String message) {
+            listener.onConnectionError(server, reason, message);
         }
 
         @Override
@@ -234,13 +248,6 @@ public final class FeedClient implements AutoCloseable {
                 case BookUpdateDecoder.TEMPLATE_ID -> {
                     prefetchOncePerRead(connection);
                     onUpdate(frame);
-                }
-                case BookUpdateBatchDecoder.TEMPLATE_ID -> onBatch(frame);
-                case FeedPingDecoder.TEMPLATE_ID -> {
-                    long position = frame.decode(pingDecoder).position();
-                    connection.append(pongEncoder).position(position);
-                    // The server infers the read rate from the timing of pongs, so they must not be batched.
-                    connection.flush();
                 }
                 case SubscribeRejectedDecoder.TEMPLATE_ID -> onRejected(frame.decode(new SubscribeRejectedDecoder()));
                 default -> throw frame.createUnexpectedTypeException();

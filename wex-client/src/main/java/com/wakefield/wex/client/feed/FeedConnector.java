@@ -6,10 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FeedPingDecoder;
+import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
@@ -17,21 +20,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the server of a {@link FeedClient}, and fails over make-before-break: the connection to a silent or unready
- * server stays open until a better server has answered. When a whole tier of relays pauses, its subscribers therefore
- * resume on their old connections, without a reconnection storm.
+ * Chooses the server of a {@link FeedClient} or a relay, and fails over make-before-break: the connection to a silent
+ * or unready server stays open until a better server has answered. When a whole tier of relays pauses, its subscribers
+ * therefore resume on their old connections, without a reconnection storm.
  */
-final class FeedConnector {
+public final class FeedConnector implements AutoCloseable {
     /** One read can take a whole credit window, so that a busy relay's long iterations do not throttle its upstream. */
     private static final ConnectionOptions CONNECTION_OPTIONS =
             new ConnectionOptions(1 << 20, 4 << 20, SECONDS.toNanos(5), SECONDS.toNanos(60));
 
     /** Attempts are delayed by a random time up to a bound, which doubles from this value after each failure. */
-    private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(200);
+    private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(50);
 
-    private static final long MAX_DISCONNECTED_BACKOFF_NS = MILLISECONDS.toNanos(500);
-    private static final long MAX_BACKOFF_NS = SECONDS.toNanos(8);
-    private static final long MIN_ATTEMPT_TIMEOUT_NS = SECONDS.toNanos(1);
+    private static final long MAX_BACKOFF_NS = SECONDS.toNanos(2);
+
+    // All clients of a dead server notice at the same instant, so their first attempts are spread more widely.
+    private static final long MIN_DISCONNECTED_BACKOFF_NS = MILLISECONDS.toNanos(200);
+    private static final long MAX_DISCONNECTED_BACKOFF_NS = MILLISECONDS.toNanos(400);
+
+    /** In units of the silence timeout. */
+    private static final int ATTEMPT_TIMEOUT_FACTOR = 3;
+
     private static final long HEARTBEAT_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long MIN_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
@@ -43,58 +52,97 @@ final class FeedConnector {
     private static final int SILENCE_CONFIRMATION_COUNT = 20;
 
     /** Receives the events of the active connection. */
-    interface Handler {
+    public interface Handler {
+        /** Handles a message other than a status or a ping. */
+        void onFrame(Connection connection, Frame frame);
+
         /** {@code connection} replaces the previous connection and has no subscriptions yet. */
-        void onActivate(Connection connection);
+        default void onActivate(Connection connection) {}
 
         /** The connection has closed, has gone silent or has been replaced. */
-        void onInterrupt();
+        default void onInterrupt() {}
 
         /** The silent connection has input again. */
-        void onResume();
+        default void onResume() {}
 
-        void onFrame(Connection connection, Frame frame);
+        /** The result of {@link #isReady} has changed. */
+        default void onReadyChange(boolean ready) {}
+
+        /** A connection or an attempt has failed. */
+        default void onConnectionError(Endpoint server, DisconnectReason reason, String message) {}
     }
 
     private final EventLoop loop;
-    private final FeedOptions options;
+    private final Credentials credentials;
+    private final int tradingDay;
+    private final FailoverOptions failover;
     private final Handler handler;
-    private final FeedListener listener;
+
     private final Timer attemptTimer;
     private final Timer silenceTimer;
+    private List<Endpoint> servers;
     private @Nullable Link active;
     private @Nullable Link candidate;
     private int nextServerIndex;
     private int overdueCheckCount;
     private long backoffNs = MIN_BACKOFF_NS;
+    private boolean readEnabled = true;
     private boolean ready;
     private boolean closed;
 
-    FeedConnector(EventLoop loop, FeedOptions options, Handler handler, FeedListener listener) {
+    /** Starts to connect. {@link FeedOptions} describes the parameters. */
+    public FeedConnector(
+            EventLoop loop,
+            List<Endpoint> servers,
+            Credentials credentials,
+            int tradingDay,
+            FailoverOptions failover,
+            Handler handler) {
         this.loop = loop;
-        this.options = options;
+        this.servers = servers;
+        this.credentials = credentials;
+        this.tradingDay = tradingDay;
+        this.failover = failover;
         this.handler = handler;
-        this.listener = listener;
         this.attemptTimer = loop.createTimer(this::startOrAbortAttempt);
         this.silenceTimer = loop.createTimer(this::checkSilence);
         attemptTimer.schedule(0);
     }
 
-    @Nullable
-    Connection findConnection() {
+    public @Nullable Connection findConnection() {
         return active == null ? null : active.connection;
     }
 
-    @Nullable
-    Endpoint findServer() {
+    public @Nullable Endpoint findServer() {
         return active == null ? null : active.server;
     }
 
-    boolean isReady() {
+    /** Returns whether there is a connection that is not silent. */
+    public boolean isResponsive() {
+        return active != null && !active.silent;
+    }
+
+    /** Returns whether the server is responsive and has all of its upstream. */
+    public boolean isReady() {
         return ready;
     }
 
-    void close() {
+    /** Replaces the servers of later attempts. */
+    public void setServers(List<Endpoint> servers) {
+        this.servers = servers;
+        nextServerIndex %= servers.size();
+    }
+
+    void setReadEnabled(boolean enabled) {
+        readEnabled = enabled;
+        if (active != null) {
+            active.connection.setReadEnabled(enabled);
+            checkSilence();
+        }
+    }
+
+    @Override
+    public void close() {
         closed = true;
         ready = false;
         stopAttempts();
@@ -109,7 +157,7 @@ final class FeedConnector {
             candidate.connection.disconnect(DisconnectReason.TIMEOUT, "the connection attempt timed out");
             return;
         }
-        List<Endpoint> servers = options.servers();
+
         // A silent server may have lost power and restarted, so it gets its turn once another attempt has failed.
         boolean retriesActiveServer = active != null && active.silent && backoffNs > MIN_BACKOFF_NS;
         if (active != null
@@ -119,7 +167,8 @@ final class FeedConnector {
         }
         candidate = new Link(servers.get(nextServerIndex));
         nextServerIndex = (nextServerIndex + 1) % servers.size();
-        attemptTimer.schedule(Math.max(MIN_ATTEMPT_TIMEOUT_NS, backoffNs));
+        attemptTimer.schedule(Math.max(
+                ATTEMPT_TIMEOUT_FACTOR * failover.silenceTimeoutNs(), Math.min(backoffNs, failover.probeIntervalNs())));
     }
 
     private void stopAttempts() {
@@ -132,11 +181,10 @@ final class FeedConnector {
     }
 
     private void checkSilence() {
-        if (active == null) {
+        if (active == null || !readEnabled) {
             return;
         }
-        long remainingNs =
-                active.connection.getLastFrameNs() + options.failover().silenceTimeoutNs() - loop.getNowNs();
+        long remainingNs = active.connection.getLastFrameNs() + failover.silenceTimeoutNs() - loop.getNowNs();
         overdueCheckCount = remainingNs > 0 ? 0 : overdueCheckCount + 1;
         boolean silent = overdueCheckCount > SILENCE_CONFIRMATION_COUNT;
         silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : Math.max(remainingNs, MIN_CHECK_INTERVAL_NS));
@@ -160,30 +208,34 @@ final class FeedConnector {
         if (ready) {
             stopAttempts();
         } else if (candidate == null) {
-            attemptTimer.schedule(loop.getRandom().nextLong(getMaxAttemptDelayNs()));
+            attemptTimer.schedule(
+                    loop.getRandom().nextLong(Math.min(getMaxAttemptDelayNs(), failover.probeIntervalNs())));
         }
         if (ready != wasReady) {
-            listener.onReadyChange(ready);
+            handler.onReadyChange(ready);
         }
     }
 
     private long getMaxAttemptDelayNs() {
         if (active == null) {
-            return Math.min(backoffNs, MAX_DISCONNECTED_BACKOFF_NS);
+            return Math.max(MIN_DISCONNECTED_BACKOFF_NS, Math.min(backoffNs, MAX_DISCONNECTED_BACKOFF_NS));
         }
-        return active.silent ? backoffNs : options.failover().probeIntervalNs();
+        return active.silent || active.hasLocalOutage ? backoffNs : Long.MAX_VALUE;
     }
 
     /** One connection: first the candidate, then possibly the active one. */
     private final class Link implements ConnectionHandler {
         private final Endpoint server;
         private final Connection connection;
+        private final FeedPingDecoder pingDecoder = new FeedPingDecoder();
+        private final FeedPongEncoder pongEncoder = new FeedPongEncoder();
         private boolean serverReady;
+        private boolean hasLocalOutage;
         private boolean silent;
 
         Link(Endpoint server) {
             this.server = server;
-            this.connection = loop.connect(server, CONNECTION_OPTIONS, options.credentials(), this);
+            this.connection = loop.connect(server, CONNECTION_OPTIONS, credentials, this);
         }
 
         @Override
@@ -192,11 +244,17 @@ final class FeedConnector {
                 checkSilence();
             }
             if (frame.getType() == FeedStatusDecoder.TEMPLATE_ID) {
-                onStatus(frame.decode(new FeedStatusDecoder()));
-            } else if (this == active) {
-                handler.onFrame(connection, frame);
-            } else {
+                onStatus(frame);
+            } else if (this != active) {
                 throw frame.createUnexpectedTypeException();
+            } else if (frame.getType() == FeedPingDecoder.TEMPLATE_ID) {
+                connection
+                        .append(pongEncoder)
+                        .position(frame.decode(pingDecoder).position());
+                // The server infers the read rate from the timing of pongs, so they must not be batched.
+                connection.flush();
+            } else {
+                handler.onFrame(connection, frame);
             }
         }
 
@@ -212,21 +270,23 @@ final class FeedConnector {
                 return;
             }
             onStateChange();
-            listener.onConnectionError(server, reason, message);
+            handler.onConnectionError(server, reason, message);
         }
 
-        private void onStatus(FeedStatusDecoder status) {
-            boolean wasServerReady = serverReady;
+        private void onStatus(Frame frame) {
+            FeedStatusDecoder status = frame.decode(new FeedStatusDecoder());
+            hasLocalOutage = frame.getPayloadLength(status) > 0
+                    && frame.getBuffer().getByte(frame.getPayloadOffset(status)) != 0;
             serverReady = Booleans.decode(status.ready());
-            if (status.tradingDay() != options.tradingDay()) {
+            if (status.tradingDay() != tradingDay) {
                 connection.disconnect(
                         DisconnectReason.LOGIN_REJECTED,
-                        "the server's trading day is " + status.tradingDay() + ", expected " + options.tradingDay());
+                        "the server's trading day is " + status.tradingDay() + ", expected " + tradingDay);
             } else if (this == candidate && (serverReady || active == null || active.silent)) {
                 activate();
             } else if (this == candidate) {
                 connection.disconnect(DisconnectReason.CLOSED, "the server is not ready");
-            } else if (serverReady != wasServerReady) {
+            } else {
                 onStateChange();
             }
         }
@@ -235,7 +295,7 @@ final class FeedConnector {
             Link previous = active;
             active = this;
             candidate = null;
-            checkSilence();
+            setReadEnabled(readEnabled);
             handler.onActivate(connection);
             if (previous != null) {
                 previous.connection.close();

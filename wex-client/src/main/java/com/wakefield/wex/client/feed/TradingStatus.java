@@ -1,9 +1,12 @@
 package com.wakefield.wex.client.feed;
 
-/** Whether a symbol accepts orders. */
+import com.wakefield.wex.protocol.MarketStatus;
+
+/** Whether a symbol accepts orders. Cancels work in every status. */
 public enum TradingStatus {
     CLOSED(0),
-    TRADING(1);
+    TRADING(1),
+    HALTED(2);
 
     private final int code;
 
@@ -11,12 +14,24 @@ public enum TradingStatus {
         this.code = code;
     }
 
-    /** Maps an undefined code to {@link #CLOSED}; the checksum of its update then fails. */
-    static TradingStatus fromCode(long code) {
-        return code == TRADING.code ? TRADING : CLOSED;
+    public static TradingStatus of(MarketStatus status) {
+        return switch (status) {
+            case OPEN -> TRADING;
+            case HALTED -> HALTED;
+            case CLOSED -> CLOSED;
+        };
     }
 
-    int getCode() {
+    /** Maps an undefined code to {@link #CLOSED}; the checksum of its update then fails. */
+    public static TradingStatus fromCode(long code) {
+        if (code == TRADING.code) {
+            return TRADING;
+        }
+        return code == HALTED.code ? HALTED : CLOSED;
+    }
+
+    /** Returns the value on the wire. */
+    public int getCode() {
         return code;
     }
 }

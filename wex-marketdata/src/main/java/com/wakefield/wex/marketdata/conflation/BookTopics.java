@@ -1,10 +1,7 @@
 package com.wakefield.wex.marketdata.conflation;
 
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.protocol.Symbols;
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -14,33 +11,32 @@ import org.agrona.collections.Long2LongHashMap;
 public final class BookTopics {
     public static final int NO_TOPIC = -1;
 
-    /** The number of recent versions per topic whose change time is kept. A power of two. */
+    /** The version of a subscriber that has no book yet. */
+    public static final long NO_VERSION = -1;
+
+    /** The number of recent versions per topic whose change time and word mask are kept. A power of two. */
     private static final int HISTORY_LENGTH = 32;
+
+    private static final int HISTORY_ENTRY_LENGTH = 2;
 
     private final BookSource source;
     private final Long2LongHashMap indexesBySymbol = new Long2LongHashMap(NO_TOPIC);
-    private final long[] symbols;
-    private final long[] versions;
-    private final long[] changeTimesNs;
-    private final int[] subscriberCounts;
-    private final boolean[] available;
+    private final BookRecords records = new BookRecords();
+    private final Book scratchBook = new Book(0);
+    private long[] symbols = new long[0];
+    private long[] versions = new long[0];
+    private long[] history = new long[0];
+    private int[] topSubscriberCounts = new int[0];
+    private int[] deepSubscriberCounts = new int[0];
+    private byte[] availableDepths = new byte[0];
+    private int topicCount;
 
-    BookTopics(List<Listing> listings, BookSource source) {
+    BookTopics(BookSource source) {
         this.source = source;
-        symbols = listings.stream()
-                .mapToLong(listing -> Symbols.encode(listing.symbol()))
-                .toArray();
-        versions = new long[symbols.length];
-        changeTimesNs = new long[symbols.length * HISTORY_LENGTH];
-        subscriberCounts = new int[symbols.length];
-        available = new boolean[symbols.length];
-        for (int topicIndex = 0; topicIndex < symbols.length; topicIndex++) {
-            indexesBySymbol.put(symbols[topicIndex], topicIndex);
-        }
     }
 
     public int getCount() {
-        return symbols.length;
+        return topicCount;
     }
 
     /** Returns the index of {@code symbol}, or {@link #NO_TOPIC}. */
@@ -57,51 +53,104 @@ public final class BookTopics {
         return versions[topicIndex];
     }
 
-    public Book getBook(int topicIndex) {
-        return source.getBook(topicIndex);
+    public BookRecords getRecords() {
+        return records;
     }
 
-    /** Returns a new book for each topic. */
-    public Book[] createEmptyBooks() {
-        return Arrays.stream(symbols).mapToObj(Book::new).toArray(Book[]::new);
+    /** Returns the greatest depth among the topic's subscribers, or 0 if it has none. */
+    public int getRequestedDepth(int topicIndex) {
+        if (deepSubscriberCounts[topicIndex] > 0) {
+            return Book.MAX_DEPTH;
+        }
+        return topSubscriberCounts[topicIndex] > 0 ? Book.TOP_DEPTH : 0;
     }
 
-    void prefetchBooks(int[] topicIndexes, int count, int depth) {
-        source.prefetchBooks(topicIndexes, count, depth);
+    /** Returns the number of levels per side that are valid in the topic's record, or 0 if it has no book. */
+    public int getAvailableDepth(int topicIndex) {
+        return availableDepths[topicIndex];
     }
 
-    boolean hasBook(int topicIndex, long minSequence) {
-        return available[topicIndex] && getBook(topicIndex).getSequence() >= minSequence;
+    /**
+     * Returns {@code depth} levels of the topic's book, without its symbol. The result is valid until the next call.
+     */
+    public Book readBook(int topicIndex, int depth) {
+        records.readBook(topicIndex, depth, scratchBook);
+        return scratchBook;
     }
 
     /** Returns a lower bound on the timestamps of the events after {@code version}, or 0 if it is no longer known. */
-    long getChangedSinceNs(int topicIndex, long version) {
-        return version >= 0 && versions[topicIndex] - version <= HISTORY_LENGTH
-                ? changeTimesNs[getHistoryIndex(topicIndex, version + 1)]
-                : 0;
+    public long getChangedSinceNs(int topicIndex, long version) {
+        return isInHistory(topicIndex, version) ? history[getHistoryIndex(topicIndex, version + 1)] : 0;
     }
 
-    void addVersion(int topicIndex, long changedSinceNs) {
-        changeTimesNs[getHistoryIndex(topicIndex, ++versions[topicIndex])] = changedSinceNs;
-        if (!available[topicIndex]) {
-            available[topicIndex] = subscriberCounts[topicIndex] > 0;
+    /** Returns a mask that includes every word of the topic's record that has changed after {@code version}. */
+    public long getChangedWordMask(int topicIndex, long version) {
+        if (!isInHistory(topicIndex, version)) {
+            return BookRecords.getWordMask(Book.MAX_DEPTH);
+        }
+        long wordMask = 0;
+        for (long next = version + 1; next <= versions[topicIndex]; next++) {
+            wordMask |= history[getHistoryIndex(topicIndex, next) + 1];
+        }
+        return wordMask;
+    }
+
+    /** Changes the depth of one subscription. A depth of 0 stands for no subscription. */
+    public void changeSubscription(int topicIndex, int previousDepth, int depth) {
+        int previousRequestedDepth = getRequestedDepth(topicIndex);
+        addSubscribers(topicIndex, previousDepth, -1);
+        addSubscribers(topicIndex, depth, 1);
+        if (getRequestedDepth(topicIndex) != previousRequestedDepth) {
+            setAvailableDepth(topicIndex, availableDepths[topicIndex]);
+            source.onRequestedDepthChange(topicIndex);
         }
     }
 
-    void addSubscriber(int topicIndex) {
-        if (++subscriberCounts[topicIndex] == 1) {
-            source.subscribe(topicIndex);
+    int addTopic(long symbol) {
+        if (topicCount == symbols.length) {
+            setCapacity(Math.max(1, 2 * topicCount));
+        }
+        symbols[topicCount] = symbol;
+        indexesBySymbol.put(symbol, topicCount);
+        return topicCount++;
+    }
+
+    void addVersion(int topicIndex, int depth, long wordMask, long changedSinceNs) {
+        int historyIndex = getHistoryIndex(topicIndex, ++versions[topicIndex]);
+        history[historyIndex] = changedSinceNs;
+        // Children have not received the changes of levels that were unavailable.
+        history[historyIndex + 1] = depth > availableDepths[topicIndex] ? BookRecords.getWordMask(depth) : wordMask;
+        setAvailableDepth(topicIndex, depth);
+    }
+
+    /** The source stops updating levels that nobody requests, so a later subscriber must not be sent them. */
+    private void setAvailableDepth(int topicIndex, int validDepth) {
+        availableDepths[topicIndex] = (byte) Math.min(validDepth, getRequestedDepth(topicIndex));
+    }
+
+    private void addSubscribers(int topicIndex, int depth, int count) {
+        if (depth == Book.MAX_DEPTH) {
+            deepSubscriberCounts[topicIndex] += count;
+        } else if (depth == Book.TOP_DEPTH) {
+            topSubscriberCounts[topicIndex] += count;
         }
     }
 
-    void removeSubscriber(int topicIndex) {
-        if (--subscriberCounts[topicIndex] == 0) {
-            available[topicIndex] = false;
-            source.unsubscribe(topicIndex);
-        }
+    private boolean isInHistory(int topicIndex, long version) {
+        return version != NO_VERSION && versions[topicIndex] - version <= HISTORY_LENGTH;
+    }
+
+    private void setCapacity(int capacity) {
+        records.setCapacity(capacity);
+        symbols = Arrays.copyOf(symbols, capacity);
+        versions = Arrays.copyOf(versions, capacity);
+        history = Arrays.copyOf(history, capacity * HISTORY_LENGTH * HISTORY_ENTRY_LENGTH);
+        topSubscriberCounts = Arrays.copyOf(topSubscriberCounts, capacity);
+        deepSubscriberCounts = Arrays.copyOf(deepSubscriberCounts, capacity);
+        availableDepths = Arrays.copyOf(availableDepths, capacity);
     }
 
     private static int getHistoryIndex(int topicIndex, long version) {
-        return topicIndex * HISTORY_LENGTH + (int) (version & (HISTORY_LENGTH - 1));
+        return HISTORY_ENTRY_LENGTH * (topicIndex * HISTORY_LENGTH + (int) (version & (HISTORY_LENGTH - 1)));
     }
 }

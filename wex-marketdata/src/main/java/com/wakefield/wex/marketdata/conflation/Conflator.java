@@ -1,7 +1,9 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.BitSet;
@@ -11,9 +13,6 @@ import java.util.Set;
 
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
-    /** The interval at which first-tier relays subscribe. Later tiers forward at once, so depth adds little delay. */
-    public static final int PUBLISHER_INTERVAL_MS = 20;
-
     private final EventLoop loop;
     private final FeedLimits limits;
     private final BookTopics topics;
@@ -23,6 +22,8 @@ public final class Conflator {
     // The sessions that cannot send an image until a topic changes, and those topics.
     private final Set<SubscriberSession> waitingSessions = new LinkedHashSet<>();
     private final BitSet awaitedTopics = new BitSet();
+    private final Set<SubscriberSession> sessionsOfAllSymbols = new LinkedHashSet<>();
+    private long changeCount;
     private int connectionCount;
     private int subscriptionCount;
 
@@ -30,21 +31,56 @@ public final class Conflator {
     public Conflator(EventLoop loop, List<Listing> listings, BookSource source, FeedLimits limits) {
         this.loop = loop;
         this.limits = limits;
-        this.topics = new BookTopics(listings, source);
+        this.topics = new BookTopics(source);
         this.scheduler = new RoundScheduler(loop);
+        listings.forEach(listing -> topics.addTopic(Symbols.encode(listing.symbol())));
     }
 
     public BookTopics getTopics() {
         return topics;
     }
 
+    /** Returns the topic of {@code symbol}. A new one is added to the subscriptions to all symbols. */
+    public int findOrAddTopic(long symbol) {
+        int topicIndex = topics.findIndex(symbol);
+        if (topicIndex == BookTopics.NO_TOPIC) {
+            topicIndex = topics.addTopic(symbol);
+            changeCount++;
+            // Deferred, so that the source knows the topic when it is requested.
+            loop.execute(() -> sessionsOfAllSymbols.forEach(session -> session.subscribeIfAbsent(symbol)));
+        }
+        return topicIndex;
+    }
+
+    /** Returns a number that increases with each new version and each new topic. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Stores {@code depth} levels of {@code book} as a new version; see {@link #markChanged}. */
+    public void publishBook(int topicIndex, Book book, int depth, long changedSinceNs) {
+        markChanged(topicIndex, depth, topics.getRecords().writeBook(topicIndex, book, depth), changedSinceNs);
+    }
+
+    /** Tells the topic's subscribers that its upstream is lost. */
+    public void markStale(int topicIndex) {
+        BookRecords records = topics.getRecords();
+        long wordMask = records.markStale(topicIndex);
+        if (wordMask != 0) {
+            markChanged(topicIndex, topics.getAvailableDepth(topicIndex), wordMask, records.getTimestampNs(topicIndex));
+        }
+    }
+
     /**
-     * Notes that the source has a new state of a topic. The book is read later, from the event loop.
+     * Makes a topic's record a new version. Subscribers are sent it later, from the event loop.
      *
+     * @param depth the number of levels per side that are valid in the record
+     * @param wordMask includes the words of the record that have changed
      * @param changedSinceNs a lower bound on the timestamps of this change and all later ones, or 0 if unknown
      */
-    public void markChanged(int topicIndex, long changedSinceNs) {
-        topics.addVersion(topicIndex, changedSinceNs);
+    public void markChanged(int topicIndex, int depth, long wordMask, long changedSinceNs) {
+        topics.addVersion(topicIndex, depth, wordMask, changedSinceNs);
+        changeCount++;
         scheduler.scheduleRounds();
         if (awaitedTopics.get(topicIndex)) {
             waitingSessions.forEach(SubscriberSession::scheduleImageScan);
@@ -57,10 +93,6 @@ public final class Conflator {
         sink.addGauge("feed_connections", "The connections of subscribers and child relays.", connectionCount);
         sink.addGauge("feed_max_connections", "The limit of feed connections.", limits.maxConnections());
         sink.addGauge("feed_subscriptions", "The subscribed pairs of a connection and a symbol.", subscriptionCount);
-    }
-
-    public boolean hasSubscriptions() {
-        return subscriptionCount > 0;
     }
 
     /** Counts a new connection, or returns false if the node is at its limit. */
@@ -81,8 +113,8 @@ public final class Conflator {
         return "this server is at its limit of " + limits.maxConnections() + " connections";
     }
 
-    public SubscriberSession openSession(Conflation conflation, UpdateSink sink) {
-        return new SubscriberSession(loop, this, conflation, sink);
+    public SubscriberSession openSession(Conflation conflation, EncodingCache encodings, UpdateSink sink) {
+        return new SubscriberSession(loop, this, conflation, encodings, sink);
     }
 
     RoundScheduler getScheduler() {
@@ -101,6 +133,14 @@ public final class Conflator {
 
     void cancelWaits(SubscriberSession session) {
         waitingSessions.remove(session);
+    }
+
+    void setSubscribedToAll(SubscriberSession session, boolean subscribed) {
+        if (subscribed) {
+            sessionsOfAllSymbols.add(session);
+        } else {
+            sessionsOfAllSymbols.remove(session);
+        }
     }
 
     boolean reserveSubscriptions(int count) {

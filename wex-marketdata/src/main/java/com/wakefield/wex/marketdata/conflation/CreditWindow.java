@@ -10,7 +10,7 @@ package com.wakefield.wex.marketdata.conflation;
  * <p>A pong costs as many system calls as a round of updates. So a subscriber whose last pong showed no backlog gets
  * about 460 ms of its rate, and a ping every three quarters of that.
  */
-final class CreditWindow {
+public final class CreditWindow {
     static final int MIN_BYTES = 1024;
     static final int MAX_BYTES = 1 << 20;
 
@@ -28,27 +28,32 @@ final class CreditWindow {
     private long lastPongNs;
     private boolean backlogged = true;
 
-    boolean hasCredit() {
+    public boolean hasCredit() {
         return sentPosition - acknowledgedPosition < windowBytes;
     }
 
-    void consumeCredit(int length) {
+    public void consumeCredit(int length) {
         sentPosition += length;
     }
 
-    boolean isPingDue() {
+    public boolean isPingDue() {
         return sentPosition - pingPosition >= (backlogged ? windowBytes / 2 : windowBytes * 3 / 4);
     }
 
     /** Returns the position to send in a ping. */
-    long startPing(long nowNs) {
+    public long startPing(long nowNs) {
         lastPingNs = nowNs;
         pingPosition = sentPosition;
         return pingPosition;
     }
 
+    /** Returns whether the subscriber has not read the latest ping, although it was sent some time ago. */
+    boolean isReadingSlowly() {
+        return acknowledgedPosition < pingPosition && lastPongNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
+    }
+
     /** Returns credit up to {@code position}. Ignores an unsolicited pong, which WebSocket clients may send. */
-    void onPong(long position, long nowNs) {
+    public void onPong(long position, long nowNs) {
         if (position > acknowledgedPosition && position <= pingPosition) {
             backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
             double decayTimeNs = backlogged ? DECAY_TIME_NS : NO_BACKLOG_DECAY_TIME_NS;

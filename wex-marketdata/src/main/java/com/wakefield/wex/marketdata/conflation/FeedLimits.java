@@ -10,6 +10,8 @@ public record FeedLimits(int maxConnections, int maxSubscriptions) {
     /** A connection is closed when its unsent output passes this. Credit keeps a correct subscriber far below it. */
     public static final int MAX_PENDING_BYTES = 2 * CreditWindow.MAX_BYTES;
 
+    public static final String ACCOUNT_CHANGED = "the account was disabled or its password was changed";
+
     /** A subscriber is disconnected after this long without any input from it. */
     public static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(60);
 }

@@ -11,38 +11,30 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Starts the rounds of a node's sessions. Sessions with the same interval are spread over a few phases, and those of
- * one phase share a timer. No timer runs while no book changes.
+ * Starts the rounds of a node's sessions. Sessions with the same interval are spread evenly over it, so that each one's
+ * books are sent right after they are read, and those of one phase share a timer. No timer runs while no book changes.
  */
 final class RoundScheduler {
-    /** Sessions with intervals up to this length have one phase, so that they share differences. */
-    private static final int PHASE_SPACING_MS = Conflator.PUBLISHER_INTERVAL_MS;
-
-    /** The time that a publisher's round takes to reach a relay. Rounds that start then send the newest books. */
-    private static final int PHASE_OFFSET_MS = 8;
+    private static final int MIN_PHASE_SPACING_MS = 2;
+    private static final int MAX_PHASE_COUNT = 256;
 
     private final EventLoop loop;
     private final Map<Schedule, Group> groups = new HashMap<>();
     private final ArrayDeque<Group> idleGroups = new ArrayDeque<>();
-
-    /** Phases refer to the wall clock, so that they agree between machines. */
-    private final long wallClockOffsetNs;
-
+    private final ArrayDeque<Group> dueGroups = new ArrayDeque<>();
+    private final Timer roundTimer;
     private long addedSessionCount;
-    private long earliestShortRoundNs;
 
     private record Schedule(int intervalMs, long phaseMs) {}
 
     RoundScheduler(EventLoop loop) {
         this.loop = loop;
-        this.wallClockOffsetNs =
-                loop.getClock().getWallClockNs() - loop.getClock().getMonotonicNs();
+        this.roundTimer = loop.createTimer(this::runNextRound);
     }
 
     Group addSession(SubscriberSession session, int intervalMs) {
-        long phaseMs = intervalMs <= PHASE_SPACING_MS
-                ? 0
-                : PHASE_OFFSET_MS + addedSessionCount++ % (intervalMs / PHASE_SPACING_MS) * PHASE_SPACING_MS;
+        int phaseCount = Math.max(1, Math.min(MAX_PHASE_COUNT, intervalMs / MIN_PHASE_SPACING_MS));
+        long phaseMs = addedSessionCount++ % phaseCount * intervalMs / phaseCount;
         Group group = groups.computeIfAbsent(new Schedule(intervalMs, phaseMs), Group::new);
         group.sessions.add(session);
         return group;
@@ -55,11 +47,22 @@ final class RoundScheduler {
         }
     }
 
+    /** Runs one group per event loop iteration, so that a node that is behind still reads new books in between. */
+    private void runNextRound() {
+        if (!dueGroups.isEmpty()) {
+            dueGroups.remove().runRound();
+            roundTimer.schedule(0);
+        }
+    }
+
     /** The sessions of one interval and phase. */
     final class Group {
         private final Schedule schedule;
         private final List<SubscriberSession> sessions = new ArrayList<>();
-        private final Timer timer = loop.createTimer(this::runRound);
+        private final Timer timer = loop.createTimer(this::onDue);
+
+        @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+        private long loadedSum;
 
         private Group(Schedule schedule) {
             this.schedule = schedule;
@@ -71,32 +74,31 @@ final class RoundScheduler {
                 timer.cancel();
                 groups.remove(schedule);
                 idleGroups.remove(this);
+                dueGroups.remove(this);
             }
-        }
-
-        private boolean hasShortInterval() {
-            return schedule.intervalMs() <= PHASE_SPACING_MS;
         }
 
         private void scheduleRound() {
             long intervalNs = Math.max(1, MILLISECONDS.toNanos(schedule.intervalMs()));
-            long earliestNs = hasShortInterval() ? Math.max(earliestShortRoundNs, loop.getNowNs()) : loop.getNowNs();
-            long elapsedNs = Math.floorMod(
-                    earliestNs + wallClockOffsetNs - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs);
-            timer.schedule(earliestNs + intervalNs - elapsedNs - loop.getNowNs());
+            timer.schedule(
+                    intervalNs - Math.floorMod(loop.getNowNs() - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs));
+        }
+
+        private void onDue() {
+            dueGroups.add(this);
+            if (!roundTimer.isScheduled()) {
+                runNextRound();
+            }
         }
 
         private void runRound() {
-            long startNs = loop.getClock().getMonotonicNs();
             idleGroups.add(this);
+            for (int index = 0; index < sessions.size(); index++) {
+                loadedSum += sessions.get(index).loadState();
+            }
             // Backwards, because a session whose write fails may remove itself.
             for (int index = sessions.size() - 1; index >= 0; index--) {
                 sessions.get(index).startRound();
-            }
-            if (hasShortInterval()) {
-                // Rounds that outlast their interval would starve the node's input, so they get half the time at most.
-                long endNs = loop.getClock().getMonotonicNs();
-                earliestShortRoundNs = Math.max(earliestShortRoundNs, endNs) + (endNs - startNs);
             }
         }
     }

@@ -1,13 +1,15 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import static com.wakefield.wex.marketdata.conflation.BookTopics.NO_VERSION;
 import static com.wakefield.wex.marketdata.conflation.SubscriptionTable.NO_ROW;
-import static com.wakefield.wex.marketdata.conflation.SubscriptionTable.NO_VERSION;
 
+import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import org.agrona.DirectBuffer;
 
 /**
  * Decides what one subscriber is sent, and when. It stores the version of each book that it last sent, and no updates,
@@ -17,12 +19,17 @@ import com.wakefield.wex.transport.Timer;
  * allows. A round starts where the last one stopped, so a hot symbol cannot starve a quiet one.
  */
 public final class SubscriberSession {
+    /** Less than a backlogged subscriber takes to read what remains of its window when it sends a pong. */
+    private static final int MAX_DEFERRAL_MS = 125;
+
     private final EventLoop loop;
     private final Conflator conflator;
     private final BookTopics topics;
     private final UpdateBatch batch;
+    private final EncodingCache encodings;
     private final UpdateSink sink;
     private final int depth;
+    private final boolean defersBacklog;
     private final Timer imageTimer;
     private final RoundScheduler.Group roundGroup;
     private final CreditWindow window = new CreditWindow();
@@ -31,13 +38,16 @@ public final class SubscriberSession {
     private int roundRemainingCount;
     private boolean imageScanDue;
 
-    SubscriberSession(EventLoop loop, Conflator conflator, Conflation conflation, UpdateSink sink) {
+    SubscriberSession(
+            EventLoop loop, Conflator conflator, Conflation conflation, EncodingCache encodings, UpdateSink sink) {
         this.loop = loop;
         this.conflator = conflator;
         this.topics = conflator.getTopics();
         this.batch = conflator.getBatch();
+        this.encodings = encodings;
         this.sink = sink;
         this.depth = conflation.depth();
+        this.defersBacklog = conflation.intervalMs() <= MAX_DEFERRAL_MS;
         this.imageTimer = loop.createTimer(this::continueRound);
         this.roundGroup = conflator.getScheduler().addSession(this, conflation.intervalMs());
     }
@@ -65,6 +75,7 @@ public final class SubscriberSession {
     public void unsubscribe(long symbol) {
         int row = subscriptions.findRow(topics.findIndex(symbol));
         if (symbol == Symbols.ALL) {
+            conflator.setSubscribedToAll(this, false);
             while (subscriptions.getRowCount() > 0) {
                 removeSubscription(subscriptions.getRowCount() - 1);
             }
@@ -76,7 +87,12 @@ public final class SubscriberSession {
     /** The subscriber has read everything before the ping that carried {@code position}. */
     public void onPong(long position) {
         window.onPong(position, loop.getNowNs());
-        continueRound();
+        if (defersBacklog && window.isReadingSlowly()) {
+            // The next round comes before the subscriber runs out of updates, so one write can do for both.
+            conflator.getScheduler().scheduleRounds();
+        } else {
+            continueRound();
+        }
     }
 
     public void close() {
@@ -86,12 +102,23 @@ public final class SubscriberSession {
         imageTimer.cancel();
     }
 
+    void subscribeIfAbsent(long symbol) {
+        if (subscriptions.findRow(topics.findIndex(symbol)) == NO_ROW) {
+            subscribe(symbol, 0);
+        }
+    }
+
+    /** Reads the cache lines that a round starts with, and returns a sum that the caller must store. */
+    long loadState() {
+        return subscriptions.getTopicIndex(0) + subscriptions.getSentVersion(0) + (window.hasCredit() ? 1 : 0);
+    }
+
     void startRound() {
         roundRemainingCount = subscriptions.getRowCount();
         continueRound();
     }
 
-    // Only schedules: a publisher calls this in the middle of an input, when its books must not be read.
+    /** Defers the scan, so that the images of several subscriptions share one write. */
     void scheduleImageScan() {
         imageScanDue = true;
         if (!imageTimer.isScheduled()) {
@@ -104,6 +131,7 @@ public final class SubscriberSession {
             sink.sendRejection(Symbols.ALL, SubscribeRejectReason.SUBSCRIPTION_LIMIT);
             return;
         }
+        conflator.setSubscribedToAll(this, true);
         for (int topicIndex = 0; topicIndex < topics.getCount(); topicIndex++) {
             if (subscriptions.findRow(topicIndex) == NO_ROW) {
                 addSubscription(topicIndex, 0);
@@ -113,7 +141,7 @@ public final class SubscriberSession {
 
     private void addSubscription(int topicIndex, long minSequence) {
         requireImage(subscriptions.addRow(topicIndex), minSequence);
-        topics.addSubscriber(topicIndex);
+        topics.changeSubscription(topicIndex, 0, depth);
         restartUnfinishedRound();
     }
 
@@ -123,7 +151,7 @@ public final class SubscriberSession {
     }
 
     private void removeSubscription(int row) {
-        topics.removeSubscriber(subscriptions.getTopicIndex(row));
+        topics.changeSubscription(subscriptions.getTopicIndex(row), depth, 0);
         subscriptions.removeRow(row);
         conflator.releaseSubscription();
         restartUnfinishedRound();
@@ -145,6 +173,7 @@ public final class SubscriberSession {
         while (roundRemainingCount > 0 && window.hasCredit()) {
             sendChangedBooks();
         }
+        sink.flush();
     }
 
     private void sendImages() {
@@ -161,11 +190,16 @@ public final class SubscriberSession {
 
     private void addImageOrWait(int row) {
         int topicIndex = subscriptions.getTopicIndex(row);
-        if (topics.hasBook(topicIndex, subscriptions.getMinSequence(row))) {
+        if (isAvailable(topicIndex)
+                && topics.getRecords().getSequence(topicIndex) >= subscriptions.getMinSequence(row)) {
             batch.addBook(row, topicIndex);
         } else {
             conflator.waitForChange(this, topicIndex);
         }
+    }
+
+    private boolean isAvailable(int topicIndex) {
+        return topics.getAvailableDepth(topicIndex) >= depth;
     }
 
     private void sendChangedBooks() {
@@ -174,7 +208,7 @@ public final class SubscriberSession {
             int row = nextRow < rowCount ? nextRow : 0;
             int topicIndex = subscriptions.getTopicIndex(row);
             long sentVersion = subscriptions.getSentVersion(row);
-            if (sentVersion != NO_VERSION && sentVersion != topics.getVersion(topicIndex)) {
+            if (sentVersion != NO_VERSION && sentVersion != topics.getVersion(topicIndex) && isAvailable(topicIndex)) {
                 batch.addBook(row, topicIndex);
             }
             nextRow = row + 1;
@@ -189,25 +223,34 @@ public final class SubscriberSession {
 
     /** Sends books of the batch until credit runs out or the sink closes this session, and returns their number. */
     private int sendBatch() {
-        if (batch.count == 0) {
-            return 0;
+        prefetchBatch();
+        int index = 0;
+        for (; index < batch.count && window.hasCredit() && subscriptions.getRowCount() > 0; index++) {
+            int topicIndex = batch.topicIndexes[index];
+            DirectBuffer encodedBook = encodings.getEncoding(topicIndex, depth);
+            subscriptions.setSentVersion(batch.rows[index], topics.getVersion(topicIndex));
+            window.consumeCredit(encodedBook.capacity());
+            sink.sendBook(encodedBook, batch.changedSinceNs[index]);
+            sendPingIfDue();
+        }
+        return index;
+    }
+
+    /** The loops are short, so that the cache misses of the books overlap. */
+    private void prefetchBatch() {
+        long sum = 0;
+        for (int index = 0; index < batch.count; index++) {
+            sum += topics.getRecords().loadTop(batch.topicIndexes[index])
+                    + encodings.loadEntry(batch.topicIndexes[index], depth);
         }
         for (int index = 0; index < batch.count; index++) {
             batch.changedSinceNs[index] = topics.getChangedSinceNs(
                     batch.topicIndexes[index], subscriptions.getSentVersion(batch.rows[index]));
         }
-        topics.prefetchBooks(batch.topicIndexes, batch.count, depth);
-        sink.startBatch(batch.topicIndexes, batch.count);
-        int index = 0;
-        for (; index < batch.count && window.hasCredit() && subscriptions.getRowCount() > 0; index++) {
-            int topicIndex = batch.topicIndexes[index];
-            long sentVersion = subscriptions.getSentVersion(batch.rows[index]);
-            subscriptions.setSentVersion(batch.rows[index], topics.getVersion(topicIndex));
-            window.consumeCredit(sink.sendBook(topicIndex, depth, sentVersion, batch.changedSinceNs[index]));
-            sendPingIfDue();
+        for (int index = 0; index < batch.count && depth > Book.TOP_DEPTH; index++) {
+            sum += topics.getRecords().loadDeepLevels(batch.topicIndexes[index]);
         }
-        sink.endBatch();
-        return index;
+        batch.loadedSum = sum;
     }
 
     private void sendPingIfDue() {

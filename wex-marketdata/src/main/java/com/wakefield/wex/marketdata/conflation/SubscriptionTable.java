@@ -7,9 +7,6 @@ import org.agrona.collections.Int2IntHashMap;
 final class SubscriptionTable {
     static final int NO_ROW = -1;
 
-    /** The sent version of a subscription that waits for an image. */
-    static final long NO_VERSION = -1;
-
     private static final int INITIAL_CAPACITY = 10;
 
     private final Int2IntHashMap rowsByTopic = new Int2IntHashMap(NO_ROW);
@@ -44,7 +41,7 @@ final class SubscriptionTable {
     }
 
     void requireImage(int row, long minSequence) {
-        sentVersions[row] = NO_VERSION;
+        sentVersions[row] = BookTopics.NO_VERSION;
         minSequences[row] = minSequence;
     }
 

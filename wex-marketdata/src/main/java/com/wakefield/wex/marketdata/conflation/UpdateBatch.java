@@ -9,6 +9,9 @@ final class UpdateBatch {
     final long[] changedSinceNs = new long[CAPACITY];
     int count;
 
+    /** Storing a sum of prefetched values stops the JIT compiler from removing the loads. */
+    long loadedSum;
+
     boolean isFull() {
         return count == CAPACITY;
     }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata.itch;
 
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -9,6 +10,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class ItchFeed implements AutoCloseable {
     private final ItchEncoder encoder;
     private final GlimpseSnapshots snapshots;
     private final SoupServer itchServer;
+    private final SoupServer glimpseServer;
     private final InputHandler controlInputListener = (timestampNs, input) -> announceReferenceData();
     private int announcedTradingDay;
     private int announcedBookCount;
@@ -36,9 +39,10 @@ public final class ItchFeed implements AutoCloseable {
         this.encoder = new ItchEncoder(log);
         this.snapshots = new GlimpseSnapshots(loop.getClock(), engine);
         this.itchServer = new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, this::tryOpenLog);
+        this.glimpseServer = new SoupServer(
+                loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, sequence -> tryOpenSnapshot());
         loop.addAgent(itchServer);
-        loop.addAgent(new SoupServer(
-                loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, sequence -> tryOpenSnapshot()));
+        loop.addAgent(glimpseServer);
         engine.setBookListener(encoder);
     }
 
@@ -48,12 +52,20 @@ public final class ItchFeed implements AutoCloseable {
         engine.onEntry(entry, controlInputListener);
     }
 
-    /** ITCH cannot mark data as stale, so a publisher that is not current makes its readers move to a standby. */
+    /** Sets whether the matcher is at the end of the journal. Logins wait while it is not. */
     public void setCurrent(boolean current) {
         this.current = current;
-        if (!current) {
-            itchServer.disconnectAll("this publisher is not current");
-        }
+    }
+
+    /** Makes the readers move to another publisher, because ITCH cannot mark data as stale. */
+    public void disconnectReaders() {
+        itchServer.disconnectAll("this publisher is not current");
+    }
+
+    /** Replaces the ITCH accounts, and disconnects the readers whose account is not among them. */
+    public void setAccounts(List<Account> accounts) {
+        itchServer.setAccounts(accounts);
+        glimpseServer.setAccounts(accounts);
     }
 
     /** Stops listening for ITCH readers, and passes them to {@code drain}. */

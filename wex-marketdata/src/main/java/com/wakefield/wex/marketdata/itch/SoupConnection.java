@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
@@ -39,7 +40,7 @@ final class SoupConnection implements ByteConnection.Handler {
     private final ByteConnection connection;
     private final Timer checkTimer;
     private @Nullable PacketCursor cursor;
-    private boolean authorized;
+    private @Nullable Account account;
     private long requestedSequence;
     private long deadlineNs;
     private boolean sentSinceCheck;
@@ -57,7 +58,7 @@ final class SoupConnection implements ByteConnection.Handler {
      * Sends the next batch if the socket has taken the previous one. Returns 1 if there may be more to send at once.
      */
     int sendPackets() {
-        if (!authorized || connection.getPendingBytes() > 0) {
+        if (account == null || connection.getPendingBytes() > 0) {
             return 0;
         }
         try {
@@ -77,6 +78,11 @@ final class SoupConnection implements ByteConnection.Handler {
             disconnect("this publisher cannot read its stored messages");
             return 0;
         }
+    }
+
+    /** Returns the account of a reader that has logged in. */
+    Account getAccount() {
+        return requireNonNull(account);
     }
 
     void disconnect(String cause) {
@@ -120,15 +126,16 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     private void onLogin(ByteBuffer login) {
-        if (authorized || login.remaining() < LOGIN_LENGTH) {
-            disconnect(authorized ? "repeated login request" : "truncated login request");
+        if (account != null || login.remaining() < LOGIN_LENGTH) {
+            disconnect(account != null ? "repeated login request" : "truncated login request");
             return;
         }
         String username = SoupPackets.readText(login, SoupPackets.USERNAME_LENGTH);
         String password = SoupPackets.readText(login, SoupPackets.PASSWORD_LENGTH);
         String session = SoupPackets.readText(login, SoupPackets.SESSION_LENGTH);
         String sequence = SoupPackets.readText(login, SoupPackets.SEQUENCE_LENGTH);
-        if (!server.isAuthorized(username, password)) {
+        Account loginAccount = server.findAccount(username, password);
+        if (loginAccount == null) {
             rejectLogin(SoupPackets.REJECT_NOT_AUTHORIZED, "unknown username or wrong password");
         } else if (!session.isEmpty() && !session.equals(server.getSessionName())) {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + server.getSessionName());
@@ -139,7 +146,7 @@ final class SoupConnection implements ByteConnection.Handler {
                     SoupPackets.REJECT_SESSION_UNAVAILABLE,
                     "this port is at its limit of " + server.getMaxReaderCount() + " readers");
         } else {
-            authorized = true;
+            account = loginAccount;
             server.addReader(this);
             requestedSequence = sequence.isEmpty() ? 0 : Long.parseLong(sequence);
             setDeadline(SEQUENCE_TIMEOUT_NS);
@@ -172,12 +179,12 @@ final class SoupConnection implements ByteConnection.Handler {
                 connection.flush();
             }
             sentSinceCheck = false;
-        } else if (authorized && cursor == null) {
+        } else if (account != null && cursor == null) {
             rejectLogin(
                     SoupPackets.REJECT_SESSION_UNAVAILABLE,
                     "sequence number " + requestedSequence + " is past the end, or this publisher is not current");
         } else {
-            disconnect("no " + (authorized ? "heartbeat" : "login request") + " within the timeout");
+            disconnect("no " + (account != null ? "heartbeat" : "login request") + " within the timeout");
         }
     }
 

@@ -7,6 +7,7 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
@@ -21,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 /** Serves one SoupBinTCP session on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
 final class SoupServer implements Agent {
     private final String sessionName;
-    private final List<Account> accounts;
+
     private final int maxReaderCount;
     private final CursorFactory cursorFactory;
     private final Network.Listener listener;
     private final List<SoupConnection> readers = new ArrayList<>();
     private final UnauthenticatedConnections<SoupConnection> unauthenticated =
             new UnauthenticatedConnections<>(SoupConnection::disconnect);
+
+    private List<Account> accounts;
 
     /** Opens the stream for a login. */
     @FunctionalInterface
@@ -76,13 +79,24 @@ final class SoupServer implements Agent {
         return cursorFactory;
     }
 
-    /** Checks a login's credentials, ignoring case as SoupBinTCP requires. */
-    boolean isAuthorized(String username, String password) {
+    /** Returns the account with a login's credentials, ignoring case as SoupBinTCP requires, or null. */
+    @Nullable
+    Account findAccount(String username, String password) {
         return accounts.stream()
-                .map(Account::credentials)
-                .anyMatch(credentials -> credentials.username().equalsIgnoreCase(username)
+                .filter(account -> account.credentials().username().equalsIgnoreCase(username)
                         && MessageDigest.isEqual(
-                                normalizePassword(credentials.password()), normalizePassword(password)));
+                                normalizePassword(account.credentials().password()), normalizePassword(password)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    void setAccounts(List<Account> accounts) {
+        this.accounts = accounts;
+        for (SoupConnection reader : List.copyOf(readers)) {
+            if (!accounts.contains(reader.getAccount())) {
+                reader.disconnect(FeedLimits.ACCOUNT_CHANGED);
+            }
+        }
     }
 
     boolean isFull() {

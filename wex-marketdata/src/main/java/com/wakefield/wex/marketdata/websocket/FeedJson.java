@@ -46,15 +46,15 @@ final class FeedJson {
         });
     }
 
-    static byte[] encodeBook(Book book, int depth) {
+    static byte[] encodeBook(long symbol, Book book) {
         return encodeMessage("book", json -> {
-            json.writeStringField("symbol", Symbols.decode(book.getSymbol()));
+            json.writeStringField("symbol", Symbols.decode(symbol));
             json.writeNumberField("symbol_sequence", book.getSequence());
             json.writeStringField("timestamp_ns", Long.toString(book.getTimestampNs()));
             json.writeStringField("status", book.getStatus().name().toLowerCase(Locale.ROOT));
             json.writeBooleanField("stale", book.isStale());
-            writeLevels(json, "bids", book.getBids(), depth);
-            writeLevels(json, "asks", book.getAsks(), depth);
+            writeLevels(json, "bids", book.getBids());
+            writeLevels(json, "asks", book.getAsks());
             json.writeStringField(
                     "last_price", book.getTradeCount() == 0 ? null : Prices.format(book.getLastTradePrice()));
             json.writeNumberField("last_quantity", book.getLastTradeQuantity());
@@ -63,9 +63,9 @@ final class FeedJson {
         });
     }
 
-    private static void writeLevels(JsonGenerator json, String name, BookSide side, int depth) throws IOException {
+    private static void writeLevels(JsonGenerator json, String name, BookSide side) throws IOException {
         json.writeArrayFieldStart(name);
-        for (int level = 0; level < Math.min(depth, side.getLevelCount()); level++) {
+        for (int level = 0; level < side.getLevelCount(); level++) {
             json.writeStartArray();
             json.writeString(Prices.format(side.getPrice(level)));
             json.writeNumber(side.getQuantity(level));

@@ -7,6 +7,7 @@ import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.Worker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,6 +28,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server's end of one WebSocket. Netty's codecs run in an {@link EmbeddedChannel} on the node's own event loop, so
@@ -51,6 +53,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
     private final ByteConnection connection;
     private final Timer flushTimer;
     private final EmbeddedChannel channel = createChannel();
+    private boolean isTlsTaskRunning;
     private long remainingInputBytes = MAX_INPUT_BYTES_BEFORE_LOGIN;
 
     /** Receives the events of a WebSocket. */
@@ -64,11 +67,14 @@ final class WebSocketConnection implements ByteConnection.Handler {
         void onClose();
     }
 
-    WebSocketConnection(EventLoop loop, Socket socket, Listener listener) {
+    WebSocketConnection(EventLoop loop, Socket socket, @Nullable TlsServer tls, Listener listener) {
         this.loop = loop;
         this.listener = listener;
         this.connection = new ByteConnection(socket, this);
         this.flushTimer = loop.createTimer(this::flushOutput);
+        if (tls != null) {
+            channel.pipeline().addFirst(tls.createHandler(task -> runTlsTask(tls.worker(), task)));
+        }
     }
 
     static EmbeddedChannel createChannel() {
@@ -87,7 +93,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
 
     /** Sends a text message. {@code text} is copied before this returns. */
     void sendText(byte[] text, int offset, int length) {
-        sendMessage(new TextWebSocketFrame(Unpooled.wrappedBuffer(text, offset, length)));
+        sendMessage(new TextWebSocketFrame(Unpooled.copiedBuffer(text, offset, length)));
     }
 
     void sendText(byte[] text) {
@@ -107,7 +113,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
             sendMessage(new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_0, HttpResponseStatus.BAD_REQUEST, Unpooled.copiedBuffer(cause, UTF_8)));
         }
-        connection.flush();
+        flushOutput();
         connection.close();
     }
 
@@ -123,7 +129,43 @@ final class WebSocketConnection implements ByteConnection.Handler {
             return;
         }
         channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input));
-        drainChannel();
+        dispatchMessages();
+    }
+
+    @Override
+    public void onClose() {
+        loop.execute(() -> {
+            listener.onClose();
+            releaseChannel();
+        });
+    }
+
+    /** The channel is not thread-safe, so the event loop leaves it alone until {@code task} has ended. */
+    private void runTlsTask(Worker worker, Runnable task) {
+        isTlsTaskRunning = true;
+        connection.setReadEnabled(false);
+        loop.execute(() -> worker.execute(task, this::onTlsTaskEnd));
+    }
+
+    private void onTlsTaskEnd() {
+        isTlsTaskRunning = false;
+        if (connection.isClosed()) {
+            releaseChannel();
+        } else {
+            connection.setReadEnabled(true);
+            channel.runPendingTasks();
+            dispatchMessages();
+        }
+    }
+
+    private void releaseChannel() {
+        if (!isTlsTaskRunning) {
+            channel.finishAndReleaseAll();
+        }
+    }
+
+    private void dispatchMessages() {
+        scheduleFlush();
         while (!connection.isClosed() && !channel.inboundMessages().isEmpty()) {
             Object message = channel.readInbound();
             try {
@@ -134,14 +176,6 @@ final class WebSocketConnection implements ByteConnection.Handler {
                 ReferenceCountUtil.release(message);
             }
         }
-    }
-
-    @Override
-    public void onClose() {
-        loop.execute(() -> {
-            listener.onClose();
-            channel.finishAndReleaseAll();
-        });
     }
 
     private void dispatchMessage(Object message) {
@@ -159,26 +193,32 @@ final class WebSocketConnection implements ByteConnection.Handler {
         }
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports a failure through the pipeline.
     private void sendMessage(Object message) {
-        if (channel.isOpen() && !connection.isClosed()) {
-            channel.writeOutbound(message);
+        if (channel.isOpen() && !connection.isClosed() && !isTlsTaskRunning) {
+            channel.writeOneOutbound(message, channel.voidPromise());
         } else {
             ReferenceCountUtil.release(message);
         }
-        drainChannel();
+        scheduleFlush();
     }
 
-    private void drainChannel() {
-        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
-            connection.appendBytes(bytes.nioBuffer());
-            bytes.release();
-        }
+    private void scheduleFlush() {
         if (!flushTimer.isScheduled()) {
             flushTimer.schedule(0);
         }
     }
 
+    /** Flushes once per series of messages, so that they share a TLS record and a write. */
     private void flushOutput() {
+        if (isTlsTaskRunning || connection.isClosed()) {
+            return;
+        }
+        channel.flush();
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            connection.appendBytes(bytes.nioBuffer());
+            bytes.release();
+        }
         connection.flush();
         if (!channel.isOpen() || connection.getPendingBytes() > FeedLimits.MAX_PENDING_BYTES) {
             connection.close();

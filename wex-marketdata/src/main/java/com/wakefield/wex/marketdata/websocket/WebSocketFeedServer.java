@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.marketdata.conflation.BookTopics;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
@@ -27,7 +26,6 @@ import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -43,26 +41,28 @@ public final class WebSocketFeedServer {
 
     private final EventLoop loop;
     private final Conflator conflator;
-    private final EncodingCache topBooks;
-    private final EncodingCache deepBooks;
-    private final List<Account> accounts;
+    private final EncodingCache encodings;
+    private final @Nullable TlsServer tls;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
             new UnauthenticatedConnections<>(WebSocketConnection::disconnect);
     private final byte[] loggedInMessage;
     private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
-    private final Set<WebSocketConnection> connections = new LinkedHashSet<>();
-    private Network.@Nullable Listener listener;
+    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final Network.Listener listener;
+    private List<Account> accounts;
 
-    public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Conflator conflator) {
+    public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.loop = loop;
         this.conflator = conflator;
-        this.topBooks = createBookCache(conflator.getTopics(), Book.TOP_DEPTH);
-        this.deepBooks = createBookCache(conflator.getTopics(), Book.MAX_DEPTH);
+        this.encodings = new EncodingCache(
+                conflator.getTopics(), (symbol, book) -> new UnsafeBuffer(FeedJson.encodeBook(symbol, book)));
+        this.tls = cluster.tls()
+                .createServerContext(Service.WEBSOCKET)
+                .map(context -> new TlsServer(context, loop.createWorker("websocket-tls")))
+                .orElse(null);
         this.accounts = cluster.getAccounts(AccessProtocol.FEED);
         this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
-    }
 
-    public void listen(Endpoint endpoint) {
         // Loads Netty's classes now, so that the first client does not pause every other subscriber.
         WebSocketConnection.createChannel().finishAndReleaseAll();
         listener = loop.getNetwork().listen(endpoint, Subscriber::new);
@@ -70,20 +70,27 @@ public final class WebSocketFeedServer {
 
     /** Stops listening, and passes the clients to {@code drain}. */
     public void startDrain(ClientDrain drain) {
-        CloseHelper.close(listener);
-        drain.disconnectClients(connections, WebSocketConnection::disconnect);
+        listener.close();
+        drain.disconnectClients(subscribers, (subscriber, cause) -> subscriber.connection.disconnect(cause));
     }
 
-    private boolean isAuthorized(String username, String password) {
+    /** Replaces the feed accounts, and disconnects the subscribers whose account is not among them. */
+    public void setAccounts(List<Account> accounts) {
+        this.accounts = accounts;
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.account != null && !accounts.contains(subscriber.account)) {
+                subscriber.connection.disconnect(FeedLimits.ACCOUNT_CHANGED);
+            }
+        }
+    }
+
+    private @Nullable Account findAccount(String username, String password) {
         return accounts.stream()
-                .map(Account::credentials)
-                .anyMatch(credentials -> credentials.username().equals(username)
-                        && MessageDigest.isEqual(credentials.password().getBytes(UTF_8), password.getBytes(UTF_8)));
-    }
-
-    private static EncodingCache createBookCache(BookTopics topics, int depth) {
-        return new EncodingCache(
-                topics, topicIndex -> new UnsafeBuffer(FeedJson.encodeBook(topics.getBook(topicIndex), depth)));
+                .filter(account -> account.credentials().username().equals(username)
+                        && MessageDigest.isEqual(
+                                account.credentials().password().getBytes(UTF_8), password.getBytes(UTF_8)))
+                .findFirst()
+                .orElse(null);
     }
 
     private final class Subscriber implements WebSocketConnection.Listener, UpdateSink {
@@ -91,15 +98,16 @@ public final class WebSocketFeedServer {
         private final Timer checkTimer = loop.createTimer(this::checkTimeouts);
         private final Timer keepaliveTimer = loop.createTimer(() -> sendPing(0));
         private @Nullable SubscriberSession session;
+        private @Nullable Account account;
         private long deadlineNs;
         private boolean sentSinceCheck;
 
         Subscriber(Socket socket) {
-            connection = new WebSocketConnection(loop, socket, this);
+            connection = new WebSocketConnection(loop, socket, tls, this);
             setDeadline(LOGIN_TIMEOUT_NS);
             checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
             unauthenticated.add(connection);
-            connections.add(connection);
+            subscribers.add(this);
         }
 
         @Override
@@ -132,7 +140,7 @@ public final class WebSocketFeedServer {
         @Override
         public void onClose() {
             unauthenticated.remove(connection);
-            connections.remove(connection);
+            subscribers.remove(this);
             checkTimer.cancel();
             keepaliveTimer.cancel();
             if (session != null) {
@@ -142,11 +150,9 @@ public final class WebSocketFeedServer {
         }
 
         @Override
-        public int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs) {
-            DirectBuffer json = (depth == Book.TOP_DEPTH ? topBooks : deepBooks).getEncoding(topicIndex);
+        public void sendBook(DirectBuffer json, long changedSinceNs) {
             connection.sendText(json.byteArray(), json.wrapAdjustment(), json.capacity());
             sentSinceCheck = true;
-            return json.capacity();
         }
 
         @Override
@@ -162,14 +168,15 @@ public final class WebSocketFeedServer {
         private void onLogin(FeedRequest request) {
             request.checkFieldNames("username", "password", "depth", "interval_ms");
             Conflation conflation = request.getConflation();
-            if (!isAuthorized(request.getText("username"), request.getText("password"))) {
+            account = findAccount(request.getText("username"), request.getText("password"));
+            if (account == null) {
                 connection.disconnect("unknown username or wrong password");
             } else if (!conflator.reserveConnection()) {
                 connection.disconnect(conflator.describeConnectionLimit());
             } else {
                 unauthenticated.remove(connection);
                 connection.removeInputLimit();
-                session = conflator.openSession(conflation, this);
+                session = conflator.openSession(conflation, encodings, this);
                 setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
                 keepaliveTimer.scheduleRepeating(KEEPALIVE_INTERVAL_NS);
                 connection.sendText(loggedInMessage);

@@ -33,7 +33,8 @@ class SubscriberSessionTest {
     private final SimulatedProcess process = simulation.startProcess("relay");
     private final CountingSource source = new CountingSource();
     private final Conflator conflator = new Conflator(process.getLoop(), LISTINGS, source, new FeedLimits(2, 25));
-    private final EncodingCache encodings = new EncodingCache(conflator.getTopics(), topicIndex -> source.encodeBook());
+    private final EncodingCache encodings =
+            new EncodingCache(conflator.getTopics(), (symbol, book) -> source.encodeBook(symbol));
 
     @ParameterizedTest
     @ValueSource(ints = {5, 50, 500})
@@ -110,7 +111,7 @@ class SubscriberSessionTest {
     }
 
     private void markChanged(long symbol) {
-        conflator.markChanged(SYMBOLS.indexOf(symbol), 0);
+        conflator.publishBook(SYMBOLS.indexOf(symbol), new Book(symbol), Book.MAX_DEPTH, 0);
     }
 
     private void runMillisecond(Runnable task) {
@@ -123,29 +124,25 @@ class SubscriberSessionTest {
         int encodeCount;
 
         @Override
-        public void subscribe(int topicIndex) {
-            symbols.add(SYMBOLS.get(topicIndex));
-            conflator.markChanged(topicIndex, 0);
+        public void onRequestedDepthChange(int topicIndex) {
+            if (conflator.getTopics().getRequestedDepth(topicIndex) == 0) {
+                symbols.remove(SYMBOLS.get(topicIndex));
+            } else {
+                symbols.add(SYMBOLS.get(topicIndex));
+                markChanged(SYMBOLS.get(topicIndex));
+            }
         }
 
-        @Override
-        public void unsubscribe(int topicIndex) {
-            symbols.remove(SYMBOLS.get(topicIndex));
-        }
-
-        @Override
-        public Book getBook(int topicIndex) {
-            return new Book(SYMBOLS.get(topicIndex));
-        }
-
-        DirectBuffer encodeBook() {
+        DirectBuffer encodeBook(long symbol) {
             encodeCount++;
-            return new UnsafeBuffer(new byte[UPDATE_LENGTH]);
+            UnsafeBuffer update = new UnsafeBuffer(new byte[UPDATE_LENGTH]);
+            update.putLong(0, symbol);
+            return update;
         }
     }
 
     private final class Reader implements UpdateSink {
-        final SubscriberSession session = conflator.openSession(new Conflation(10, 0), this);
+        final SubscriberSession session = conflator.openSession(new Conflation(10, 0), encodings, this);
         final List<Long> sentSymbols = new ArrayList<>();
         final Queue<Long> pings = new ArrayDeque<>();
         SubscribeRejectReason rejection;
@@ -164,10 +161,9 @@ class SubscriberSessionTest {
         }
 
         @Override
-        public int sendBook(int topicIndex, int depth, long sentVersion, long changedSinceNs) {
-            sentSymbols.add(SYMBOLS.get(topicIndex));
-            sentPosition += encodings.getEncoding(topicIndex).capacity();
-            return UPDATE_LENGTH;
+        public void sendBook(DirectBuffer encodedBook, long changedSinceNs) {
+            sentSymbols.add(encodedBook.getLong(0));
+            sentPosition += encodedBook.capacity();
         }
 
         @Override

@@ -1,16 +1,11 @@
 package com.wakefield.wex.server.warmup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -19,17 +14,12 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
 
 /**
  * Makes the JVM compile the order path before the node starts. It runs a private one-partition exchange in this
@@ -41,8 +31,6 @@ public final class OrderPathWarmUp {
     private static final int REQUESTS_PER_ROUND = 50_000;
     private static final int REQUESTS_PER_HANDOVER = 3_000;
     private static final long ROUND_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
-    private static final int SYMBOL_COUNT = 200;
-    private static final int SESSION_COUNT = 16;
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
     private final Path directory;
@@ -58,22 +46,8 @@ public final class OrderPathWarmUp {
     }
 
     private OrderPathWarmUp(Path directory, ClusterConfig realConfig) {
-        RandomGenerator random = new SecureRandom();
-        ClusterSettings settings = realConfig.settings();
         this.directory = directory;
-        this.config = new ClusterConfig(
-                realConfig.tradingDay(),
-                new ClusterSettings(
-                        settings.syncBeforeAck(),
-                        settings.replyPolicy(),
-                        Integer.MAX_VALUE,
-                        Integer.MAX_VALUE,
-                        0,
-                        false),
-                NodePlanner.planNodes(new NodeCounts(1, 2, 0, List.of()), List.of("warm-up"), 1),
-                Listings.assignPartitions(Listings.generate(SYMBOL_COUNT), 1),
-                Accounts.generate(SESSION_COUNT, random),
-                Long.toHexString(random.nextLong()));
+        this.config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 2, 0, List.of()));
     }
 
     /**
@@ -82,15 +56,7 @@ public final class OrderPathWarmUp {
      * @return the number of reports that the private exchange delivered
      */
     public static long run(Path directory, ClusterConfig realConfig) {
-        PrintStream log = System.err;
-        System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
-        IoUtil.delete(directory.toFile(), false);
-        try {
-            return new OrderPathWarmUp(directory, realConfig).runRounds();
-        } finally {
-            System.setErr(log);
-            IoUtil.delete(directory.toFile(), true);
-        }
+        return PrivateCluster.runSilently(directory, () -> new OrderPathWarmUp(directory, realConfig).runRounds());
     }
 
     private long runRounds() {

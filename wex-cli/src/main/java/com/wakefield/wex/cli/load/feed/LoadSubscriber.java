@@ -7,20 +7,17 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.client.feed.BookSide;
 import com.wakefield.wex.client.feed.FeedClient;
 import com.wakefield.wex.client.feed.FeedListener;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
-import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** One subscriber of a load run. It records every book, measures how far behind it is, and stalls if planned to. */
 final class LoadSubscriber implements FeedListener {
@@ -35,7 +32,7 @@ final class LoadSubscriber implements FeedListener {
     private final FeedClient client;
     private final Timer stallTimer;
     private final Long2LongHashMap currentSequences = new Long2LongHashMap(NO_SEQUENCE);
-    private @Nullable ThrottledSocket socket;
+
     private boolean stalled;
 
     /** The wall-clock time at which load last eased or reading last resumed, or 0. */
@@ -43,7 +40,7 @@ final class LoadSubscriber implements FeedListener {
 
     LoadSubscriber(SubscriberThread thread, SubscriberPlan plan, FeedOptions options) {
         this.thread = thread;
-        this.loop = thread.getPlatform().getLoop();
+        this.loop = thread.getLoop();
         this.history = thread.getHistory();
         this.statistics = thread.getStatistics();
         this.plan = plan;
@@ -91,13 +88,18 @@ final class LoadSubscriber implements FeedListener {
     @Override
     public void onBook(Book book, long changedSinceNs) {
         history.recordBook(
-                plan.index(), book.getSymbol(), book.getSequence(), plan.depth(), computeDigest(book), loop.getNowNs());
+                plan.index(),
+                book.getSymbol(),
+                book.getSequence(),
+                plan.depth(),
+                BookDigest.hashBook(book),
+                loop.getNowNs());
         if (book.isStale()) {
             statistics.staleNoticeCount++;
             return;
         }
         statistics.updateCount++;
-        socket = thread.getPlatform().getLastReadSocket();
+
         long previousSequence = currentSequences.put(book.getSymbol(), book.getSequence());
         if (previousSequence == NO_SEQUENCE
                 && currentSequences.size() == plan.symbols().size()) {
@@ -132,7 +134,7 @@ final class LoadSubscriber implements FeedListener {
 
     private void toggleStall() {
         stalled = !stalled;
-        requireNonNull(socket).setStalled(stalled);
+        client.setReadEnabled(!stalled);
         if (stalled) {
             history.recordReadingStopped(plan.index(), loop.getNowNs());
         } else {
@@ -140,21 +142,5 @@ final class LoadSubscriber implements FeedListener {
             startCatchUp(loop.getClock().getWallClockNs());
         }
         stallTimer.schedule(MILLISECONDS.toNanos(plan.group().stallMs()));
-    }
-
-    private static long computeDigest(Book book) {
-        return BookDigest.hashTotals(
-                        book.getLastTradePrice(), book.getLastTradeQuantity(), book.getVolume(), book.getTradeCount())
-                + hashLevels(Side.BUY, book.getBids())
-                + hashLevels(Side.SELL, book.getAsks());
-    }
-
-    private static long hashLevels(Side side, BookSide levels) {
-        long digest = 0;
-        for (int level = 0; level < levels.getLevelCount(); level++) {
-            digest += BookDigest.hashLevel(
-                    side, level, levels.getPrice(level), levels.getQuantity(level), levels.getOrderCount(level));
-        }
-        return digest;
     }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
-import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.marketdata.FeedTopology;
@@ -58,15 +57,10 @@ record SubscriberPlan(int index, SubscriberGroup group, int depth, List<Long> sy
     }
 
     FeedOptions createOptions(ClusterConfig cluster, Credentials credentials) {
-        // A stalled reader hears nothing from a healthy relay, which must not count as that relay's silence.
-        FailoverOptions failover = new FailoverOptions(
-                FailoverOptions.DEFAULTS.silenceTimeoutNs() + MILLISECONDS.toNanos(group.stallMs()),
-                FailoverOptions.DEFAULTS.probeIntervalNs());
         return new FeedOptions(
                 new FeedTopology(cluster).getEdgeRelays(index),
                 credentials,
                 cluster.tradingDay(),
-                new Conflation(depth, group.intervalMs()),
-                failover);
+                new Conflation(depth, group.intervalMs()));
     }
 }

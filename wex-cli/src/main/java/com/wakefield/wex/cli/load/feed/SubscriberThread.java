@@ -32,7 +32,7 @@ final class SubscriberThread {
     private final ClusterConfig cluster;
     private final List<Account> accounts;
     private final List<SubscriberPlan> plans;
-    private final ThrottledPlatform platform;
+
     private final EventLoop loop;
     private final HistoryWriter history;
     private final Timer connectTimer;
@@ -54,8 +54,7 @@ final class SubscriberThread {
         }
         String name = "subscribers-" + plans.get(0).index();
         this.plans = plans;
-        this.platform = new ThrottledPlatform(getGroup().readBytesPerSecond());
-        this.loop = platform.getLoop();
+        this.loop = new ThrottledPlatform(getGroup().readBytesPerSecond()).getLoop();
         this.history = HistoryFile.createWriter(outputDirectory, name, loop.getClock()::getMonotonicNs);
         this.connectTimer = loop.createTimer(() -> {
             throw new IllegalStateException(
@@ -111,8 +110,8 @@ final class SubscriberThread {
 
     // The remaining methods are for the thread itself, or for any thread after it has ended.
 
-    ThrottledPlatform getPlatform() {
-        return platform;
+    EventLoop getLoop() {
+        return loop;
     }
 
     HistoryWriter getHistory() {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.load.feed;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.Clock;
@@ -14,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** The operating system's platform, with an event loop whose outgoing connections use {@link ThrottledSocket}s. */
 final class ThrottledPlatform implements Platform, Network {
@@ -27,7 +25,6 @@ final class ThrottledPlatform implements Platform, Network {
     private final Platform system = new SystemPlatform();
     private final int readBytesPerSecond;
     private final EventLoop loop;
-    private @Nullable ThrottledSocket lastReadSocket;
 
     ThrottledPlatform(int readBytesPerSecond) {
         this.readBytesPerSecond = readBytesPerSecond;
@@ -38,15 +35,10 @@ final class ThrottledPlatform implements Platform, Network {
         return loop;
     }
 
-    /** Returns the socket of the frame that is being handled. */
-    ThrottledSocket getLastReadSocket() {
-        return requireNonNull(lastReadSocket);
-    }
-
     @Override
     public Socket connect(Endpoint endpoint) {
         Socket socket = system.getNetwork().connect(endpoint);
-        return new ThrottledSocket(loop, socket, readBytesPerSecond, reading -> lastReadSocket = reading);
+        return readBytesPerSecond == 0 ? socket : new ThrottledSocket(loop, socket, readBytesPerSecond);
     }
 
     @Override

@@ -1,0 +1,83 @@
+package com.wakefield.wex.marketdata;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.marketdata.link.ParentLink;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out, while a node lacks its upstream, whether the other nodes of its tier lack it too. If each subscriber
+ * probed them instead, the loss of a partition would cause a connection storm.
+ */
+final class ReadinessMonitor {
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    /** Longer than a node's own failover, so that clients do not move because a sibling's was a little faster. */
+    private static final int CONFIRMATION_CHECK_COUNT = 4;
+
+    private final EventLoop loop;
+    private final NodeConfig node;
+    private final Consumer<Readiness> listener;
+    private final Timer checkTimer;
+    private ClusterConfig cluster;
+    private @Nullable FeedConnector probe;
+    private int localOutageCheckCount;
+
+    /** Starts as not ready. {@code listener} may get the same value repeatedly. */
+    ReadinessMonitor(EventLoop loop, ClusterConfig cluster, NodeConfig node, Consumer<Readiness> listener) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.node = node;
+        this.listener = listener;
+        this.checkTimer = loop.createTimer(this::checkSiblings);
+        checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+    }
+
+    void setCluster(ClusterConfig cluster) {
+        this.cluster = cluster;
+    }
+
+    void setHasUpstream(boolean hasUpstream) {
+        if (hasUpstream) {
+            CloseHelper.close(probe);
+            probe = null;
+            localOutageCheckCount = 0;
+            checkTimer.cancel();
+            listener.accept(Readiness.READY);
+        } else if (!checkTimer.isScheduled()) {
+            checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+            listener.accept(Readiness.NOT_READY);
+        }
+    }
+
+    private void checkSiblings() {
+        if (probe == null) {
+            List<Endpoint> siblings = new FeedTopology(cluster).getSiblings(node);
+            if (siblings.isEmpty()) {
+                return;
+            }
+            probe = new FeedConnector(
+                    loop,
+                    siblings,
+                    cluster.getNodeCredentials(node),
+                    cluster.tradingDay(),
+                    ParentLink.FAILOVER,
+                    (connection, frame) -> {
+                        throw frame.createUnexpectedTypeException();
+                    });
+        }
+        boolean isOutageShared = probe.isResponsive() && !probe.isReady();
+        localOutageCheckCount = isOutageShared ? 0 : localOutageCheckCount + 1;
+        listener.accept(
+                localOutageCheckCount < CONFIRMATION_CHECK_COUNT ? Readiness.NOT_READY : Readiness.LOCAL_OUTAGE);
+    }
+}

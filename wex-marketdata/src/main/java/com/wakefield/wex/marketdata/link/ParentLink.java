@@ -1,0 +1,171 @@
+package com.wakefield.wex.marketdata.link;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.client.feed.FailoverOptions;
+import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.marketdata.conflation.BookTopics;
+import com.wakefield.wex.marketdata.conflation.Conflator;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.OpenRelayLinkEncoder;
+import com.wakefield.wex.protocol.codec.SubscribeTopicEncoder;
+import com.wakefield.wex.protocol.codec.SymbolListDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.StageLatencies.Stage;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A relay's end of the link to any one of its equivalent parents. The parent says which symbols it serves, so a new
+ * listing reaches every relay from the journal.
+ */
+public final class ParentLink {
+    /**
+     * The silence timeout is shorter than a subscriber's, because a parent is silent for 100 ms at most, and the
+     * subscribers' own delays come on top of it within the one-second catch-up limit.
+     */
+    public static final FailoverOptions FAILOVER =
+            new FailoverOptions(MILLISECONDS.toNanos(250), MILLISECONDS.toNanos(100));
+
+    private static final Logger LOG = LoggerFactory.getLogger(ParentLink.class);
+
+    private final EventLoop loop;
+    private final String name;
+    private final Conflator conflator;
+    private final BookTopics topics;
+    private final Runnable readyListener;
+    private final DifferenceBatch batch;
+    private final FeedConnector connector;
+
+    /** The topics whose books come through this link, and those of them that the present parent has announced. */
+    private final BitSet linkTopics = new BitSet();
+
+    private final BitSet announcedTopics = new BitSet();
+    private boolean hasSymbolList;
+
+    /** Starts to connect. {@code readyListener} runs when the result of {@link #isReady} may have changed. */
+    public ParentLink(
+            EventLoop loop,
+            ClusterConfig cluster,
+            NodeConfig relay,
+            List<Endpoint> parents,
+            Conflator conflator,
+            Runnable readyListener) {
+        this.loop = loop;
+        this.name = relay.name();
+        this.conflator = conflator;
+        this.topics = conflator.getTopics();
+        this.readyListener = readyListener;
+        this.batch = new DifferenceBatch(conflator);
+        this.connector = new FeedConnector(
+                loop,
+                parents,
+                cluster.getNodeCredentials(relay),
+                cluster.tradingDay(),
+                FAILOVER,
+                new ConnectorHandler());
+    }
+
+    /** Returns whether the link has a responsive parent, which has all of its own upstream. */
+    public boolean isReady() {
+        return connector.isReady() && hasSymbolList;
+    }
+
+    public @Nullable Endpoint findParent() {
+        return connector.findServer();
+    }
+
+    /** Replaces the parents to fail over to. */
+    public void setParents(List<Endpoint> parents) {
+        connector.setServers(parents);
+    }
+
+    /** Passes the topic's requested depth upstream, if the parent serves it. */
+    public void updateSubscription(int topicIndex) {
+        Connection connection = connector.findConnection();
+        if (connection != null && announcedTopics.get(topicIndex)) {
+            connection
+                    .append(new SubscribeTopicEncoder())
+                    .symbol(topics.getSymbol(topicIndex))
+                    .minSequence(topics.getRecords().getSequence(topicIndex))
+                    .topicId(topicIndex)
+                    .depth((short) topics.getRequestedDepth(topicIndex));
+        }
+    }
+
+    private void onSymbolList(Frame frame) {
+        SymbolListDecoder list = frame.decode(new SymbolListDecoder());
+        for (int index = 0; index < frame.getPayloadLength(list) / Long.BYTES; index++) {
+            int topicIndex = conflator.findOrAddTopic(
+                    frame.getBuffer().getLong(frame.getPayloadOffset(list) + index * Long.BYTES, LITTLE_ENDIAN));
+            announcedTopics.set(topicIndex);
+            linkTopics.set(topicIndex);
+            if (topics.getRequestedDepth(topicIndex) > 0) {
+                updateSubscription(topicIndex);
+            }
+        }
+        hasSymbolList |= Booleans.decode(list.complete());
+        readyListener.run();
+    }
+
+    private void onDifferences(Frame frame) {
+        long changedSinceNs = batch.applyBooks(frame);
+        if (changedSinceNs != 0 && connector.isReady()) {
+            loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - changedSinceNs);
+        }
+    }
+
+    private final class ConnectorHandler implements FeedConnector.Handler {
+        @Override
+        public void onActivate(Connection connection) {
+            announcedTopics.clear();
+            connection.append(new OpenRelayLinkEncoder());
+        }
+
+        @Override
+        public void onInterrupt() {
+            linkTopics.stream().forEach(conflator::markStale);
+        }
+
+        @Override
+        public void onResume() {
+            announcedTopics.stream()
+                    .filter(topicIndex -> topics.getRequestedDepth(topicIndex) > 0)
+                    .forEach(ParentLink.this::updateSubscription);
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            switch (frame.getType()) {
+                case BookDifferencesDecoder.TEMPLATE_ID -> onDifferences(frame);
+                case SymbolListDecoder.TEMPLATE_ID -> onSymbolList(frame);
+                default -> throw frame.createUnexpectedTypeException();
+            }
+        }
+
+        @Override
+        public void onReadyChange(boolean ready) {
+            LOG.info("{}: an upstream link is {}", name, ready ? "ready" : "not ready");
+            readyListener.run();
+        }
+
+        @Override
+        public void onConnectionError(Endpoint parent, DisconnectReason reason, String message) {
+            switch (reason) {
+                case CLOSED, CONNECTION_LOST, TIMEOUT -> LOG.debug("{}: parent {}: {}", name, parent, message);
+                default -> LOG.warn("{}: parent {}: {}", name, parent, message);
+            }
+        }
+    }
+}

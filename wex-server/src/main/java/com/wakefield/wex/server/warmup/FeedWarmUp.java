@@ -1,0 +1,101 @@
+package com.wakefield.wex.server.warmup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FeedClient;
+import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.marketdata.FeedTopology;
+import com.wakefield.wex.marketdata.PublisherNode;
+import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+
+/**
+ * Makes the JVM compile the code of a publisher or relay before the node starts. It runs a private publisher and two
+ * tiers of relays in this process, for subscribers that keep reconnecting. Without it, the first surge and the first
+ * failover of another relay's subscribers would run in the interpreter.
+ */
+public final class FeedWarmUp {
+    private static final long DURATION_NS = SECONDS.toNanos(3);
+
+    private static final int SUBSCRIBER_COUNT = 50;
+    private static final int SYMBOLS_PER_SUBSCRIBER = 10;
+
+    private static final long RECONNECT_INTERVAL_NS = MILLISECONDS.toNanos(3);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Queue<FeedClient> subscribers = new ArrayDeque<>();
+    private final EventLoop loop =
+            new EventLoop(new SystemPlatform(network -> new LoopbackNetwork(network, new HashMap<>())));
+    private final ClusterConfig config;
+    private long bookCount;
+
+    private FeedWarmUp(ClusterConfig realConfig) {
+        config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 1, 1, List.of(1, 1)));
+    }
+
+    /**
+     * Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile.
+     *
+     * @return the number of books that the private subscribers received
+     */
+    public static long run(Path directory, ClusterConfig realConfig) {
+        return PrivateCluster.runSilently(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
+    }
+
+    private long runFeed(Path directory) {
+        WarmUpJournal journal = new WarmUpJournal(loop, config);
+        Node publisher = new PublisherNode(
+                loop,
+                new FileSystemDisk(directory),
+                config,
+                config.getNodes(NodeKind.PUBLISHER).get(0));
+        try (publisher;
+                loop) {
+            for (NodeConfig relay : config.getNodes(NodeKind.RELAY)) {
+                new RelayNode(loop, config, relay);
+            }
+            loop.createTimer(this::replaceSubscriber).scheduleRepeating(RECONNECT_INTERVAL_NS);
+            long endNs = loop.getClock().getMonotonicNs() + DURATION_NS;
+            while (loop.getNowNs() < endNs) {
+                journal.sendEntry(loop.getClock().getWallClockNs());
+                loop.runOnce(0);
+            }
+        }
+        return bookCount;
+    }
+
+    private void replaceSubscriber() {
+        if (subscribers.size() == SUBSCRIBER_COUNT) {
+            subscribers.remove().close();
+        }
+        FeedOptions options = new FeedOptions(
+                new FeedTopology(config).getEdgeRelays(0),
+                config.getAccounts(AccessProtocol.FEED).get(0).credentials(),
+                config.tradingDay(),
+                new Conflation(
+                        random.nextInt(4) == 0 ? Book.MAX_DEPTH : Book.TOP_DEPTH, PrivateCluster.FEED_INTERVAL_MS));
+        FeedClient subscriber = new FeedClient(loop, options, (book, changedSinceNs) -> bookCount++);
+        random.ints(SYMBOLS_PER_SUBSCRIBER, 0, config.listings().size())
+                .forEach(index -> subscriber.subscribe(
+                        Symbols.encode(config.listings().get(index).symbol())));
+        subscribers.add(subscriber);
+    }
+}
