@@ -161,7 +161,10 @@ public final class EventLoop implements AutoCloseable {
         platform.close();
     }
 
-    long refreshTime() {
+    /**
+     * Reads the clock for {@link #getNowNs}. A protocol that does not use {@link Connection} calls it for each read.
+     */
+    public long refreshTime() {
         nowNs = clock.getMonotonicNs();
         workStartNs = Math.min(workStartNs, nowNs);
         return nowNs;

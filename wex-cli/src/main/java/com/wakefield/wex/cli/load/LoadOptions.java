@@ -59,12 +59,27 @@ public final class LoadOptions {
     @Nullable
     Path subscriberGroups;
 
-    @Option(names = "--sessions", paramLabel = "N", description = "A profile uses the first N sessions (default: all).")
+    @Option(
+            names = "--sessions",
+            paramLabel = "N",
+            description = "A profile uses the first N native sessions (default: all, or none with --fix-sessions).")
     @Nullable
     Integer sessions;
 
+    @Option(
+            names = "--fix-sessions",
+            paramLabel = "N",
+            description = "A profile uses the first N FIX sessions (default: 0).")
+    int fixSessions;
+
     @Option(names = "--drop-copies", paramLabel = "N", description = "Record the first N drop copies too (default: 0).")
     int dropCopies;
+
+    @Option(
+            names = "--fix-drop-copies",
+            paramLabel = "N",
+            description = "Record the first N FIX drop copies too (default: 0).")
+    int fixDropCopies;
 
     @Option(names = "--resting-orders", paramLabel = "N", description = "Enter about N orders before the profile.")
     long restingOrders;
@@ -150,9 +165,14 @@ public final class LoadOptions {
         if ((profile == null) == (workload == null)) {
             throw new IllegalArgumentException("give exactly one of --profile and --workload");
         }
-        if (workload != null && (sessions != null || restingOrders != 0 || hotSymbolRate != 0 || floodRate != 0)) {
-            throw new IllegalArgumentException(
-                    "--sessions, --resting-orders, --hot-symbol-rate and --flood-rate apply only to a --profile");
+        if (workload != null
+                && (sessions != null
+                        || fixSessions != 0
+                        || restingOrders != 0
+                        || hotSymbolRate != 0
+                        || floodRate != 0)) {
+            throw new IllegalArgumentException("--sessions, --fix-sessions, --resting-orders, --hot-symbol-rate and "
+                    + "--flood-rate apply only to a --profile");
         }
         if (subscribers != 0 && subscriberGroups != null) {
             throw new IllegalArgumentException("give only one of --subscribers and --subscriber-groups");

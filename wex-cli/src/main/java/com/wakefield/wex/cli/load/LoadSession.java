@@ -1,10 +1,11 @@
 package com.wakefield.wex.cli.load;
 
+import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.HistoryWriter;
-import com.wakefield.wex.client.SessionListener;
+import com.wakefield.wex.cli.load.fix.FixSessionClient;
+import com.wakefield.wex.cli.load.fix.FixSessionListener;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.ReplayStart;
@@ -19,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A trading session or drop copy whose requests are timed, and whose messages are recorded in a history. */
-final class LoadSession implements SessionListener {
+final class LoadSession implements FixSessionListener {
     static final int NO_TAG = -1;
 
     private final int index;
@@ -48,7 +49,9 @@ final class LoadSession implements SessionListener {
         this.meter = meter;
         SessionOptions options =
                 new SessionOptions(plan.gateways(), account.credentials(), tradingDay, ReplayStart.LOGIN, List.of());
-        this.trading = new NativeSessionClient(new TradingSession(loop, options, this));
+        this.trading = account.protocol().isFix()
+                ? new FixSessionClient(loop, plan.gateways(), account, this)
+                : new NativeSessionClient(new TradingSession(loop, options, this));
         this.pending = new PendingRequests(trading.getNextRequestId());
     }
 
@@ -62,7 +65,7 @@ final class LoadSession implements SessionListener {
     }
 
     boolean isDropCopy() {
-        return account.protocol() == AccessProtocol.DROP_COPY;
+        return !account.protocol().isTrading();
     }
 
     long getHighestOrderId() {
@@ -73,9 +76,9 @@ final class LoadSession implements SessionListener {
         this.source = source;
     }
 
-    /** Returns whether the session is logged in and has a report stream from every partition. */
+    /** Returns whether the session is logged in and, if it is native, has a report stream from every partition. */
     boolean isReady(int partitionCount) {
-        return trading.isLoggedIn() && openedPartitions.cardinality() == partitionCount;
+        return trading.isLoggedIn() && (account.protocol().isFix() || openedPartitions.cardinality() == partitionCount);
     }
 
     /** Describes why the session is not {@linkplain #isReady ready}. */
@@ -139,6 +142,11 @@ final class LoadSession implements SessionListener {
     public void onStreamOpened(StreamOpenedDecoder stream) {
         history.recordStreamOpened(account.session(), stream, loop.getNowNs());
         openedPartitions.set(stream.partition());
+    }
+
+    @Override
+    public void onFixMessage(FixDelivery delivery, long msgSeqNum, long nextSeqNum) {
+        history.recordFixMessage(account.session(), delivery, msgSeqNum, nextSeqNum, loop.getNowNs());
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.MarketRules;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +37,9 @@ final class ProfileTraffic implements Traffic {
                 requireNonNull(options.profile), rate, requireNonNull(options.seconds), options.restingOrders);
         market = new SyntheticMarket(config.listings(), options.hotSymbolRate / rate);
 
-        List<Account> accounts = config.getAccounts(AccessProtocol.NATIVE);
-        int sessionCount = requireNonNullElse(options.sessions, accounts.size());
         int floodingCount = options.floodRate > 0 ? 1 : 0;
-        LoadOptions.requireRange("--sessions", sessionCount, 1 + floodingCount, accounts.size());
-        int regularCount = sessionCount - floodingCount;
+        List<Account> accounts = rankAccounts(config, options, 1 + floodingCount);
+        int regularCount = accounts.size() - floodingCount;
         double harmonicSum = IntStream.rangeClosed(1, regularCount)
                 .mapToDouble(rank -> 1.0 / rank)
                 .sum();
@@ -92,5 +91,19 @@ final class ProfileTraffic implements Traffic {
                     sessions.get(index), market, random, targetOrderCount, options.profile == Profile.OVERLOAD);
         }
         return new ProfileSource(schedule, traders, shares, random);
+    }
+
+    /** Returns at least {@code minCount} sessions, busiest first. The protocols alternate while both have some left. */
+    private static List<Account> rankAccounts(ClusterConfig config, LoadOptions options, int minCount) {
+        List<Account> nativeAccounts = config.getAccounts(AccessProtocol.NATIVE);
+        int fixCount = options.fixSessions;
+        List<Account> fixAccounts = SessionPlan.selectAccounts(config, AccessProtocol.FIX, "--fix-sessions", fixCount);
+        int nativeCount = requireNonNullElse(options.sessions, fixCount > 0 ? 0 : nativeAccounts.size());
+        LoadOptions.requireRange("--sessions", nativeCount, Math.max(0, minCount - fixCount), nativeAccounts.size());
+        List<Account> accounts = new ArrayList<>(nativeAccounts.subList(0, nativeCount));
+        for (int index = 0; index < fixCount; index++) {
+            accounts.add(Math.min(2 * index + 1, accounts.size()), fixAccounts.get(index));
+        }
+        return accounts;
     }
 }

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +28,7 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
     private static final double BATCH_INTERVAL_SECONDS = 250e-6;
     private static final double SECONDS_PER_BATCH = 12e-6;
     private static final double SECONDS_PER_MESSAGE = 0.25e-6;
+    private static final double SECONDS_PER_FIX_MESSAGE = 3e-6;
 
     /** Returns the sessions of this process. Every shard computes the same split, whatever its machine. */
     static List<SessionPlan> planShard(ClusterConfig config, LoadOptions options, Traffic traffic) {
@@ -33,22 +36,22 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
         if (shard == null) {
             return List.of();
         }
-        List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
-                .map(gateway -> gateway.getEndpoint(Service.ORDER))
-                .toList();
         List<SessionPlan> sessions = new ArrayList<>();
         Map<String, Double> memberRates = new HashMap<>();
         traffic.getSessionRates().forEach((account, rate) -> {
-            sessions.add(new SessionPlan(account, rate, traffic.isMeasured(account), gateways));
+            sessions.add(new SessionPlan(account, rate, traffic.isMeasured(account), listGateways(config, account)));
             memberRates.merge(account.member(), rate, Double::sum);
         });
-        List<Account> dropCopies = config.getAccounts(AccessProtocol.DROP_COPY);
-        LoadOptions.requireRange("--drop-copies", options.dropCopies, 0, dropCopies.size());
-        for (Account account : dropCopies.subList(0, options.dropCopies)) {
-            sessions.add(new SessionPlan(account, memberRates.getOrDefault(account.member(), 0.0), false, gateways));
+        List<Account> dropCopies =
+                new ArrayList<>(selectAccounts(config, AccessProtocol.DROP_COPY, "--drop-copies", options.dropCopies));
+        dropCopies.addAll(
+                selectAccounts(config, AccessProtocol.FIX_DROP_COPY, "--fix-drop-copies", options.fixDropCopies));
+        for (Account account : dropCopies) {
+            double rate = memberRates.getOrDefault(account.member(), 0.0);
+            sessions.add(new SessionPlan(account, rate, false, listGateways(config, account)));
         }
         List<SessionPlan> shardSessions =
-                splitByCost(balanceGateways(sessions), shard.count()).get(shard.number() - 1);
+                splitByCost(groupByGateway(sessions), shard.count()).get(shard.number() - 1);
         if (shardSessions.isEmpty()) {
             throw new IllegalArgumentException("--shard " + shard.number() + "/" + shard.count() + " gets none of the "
                     + sessions.size() + " sessions; use fewer shards");
@@ -63,7 +66,15 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
     double estimateCores() {
         double batchRate = -Math.expm1(-peakRate * BATCH_INTERVAL_SECONDS) / BATCH_INTERVAL_SECONDS;
         // The extra batch stands for heartbeats, so that idle sessions are spread too.
-        return (batchRate + 1) * SECONDS_PER_BATCH + peakRate * SECONDS_PER_MESSAGE;
+        return (batchRate + 1) * SECONDS_PER_BATCH
+                + peakRate * (account.protocol().isFix() ? SECONDS_PER_FIX_MESSAGE : SECONDS_PER_MESSAGE);
+    }
+
+    /** Returns the first {@code count} accounts of {@code protocol}, as {@code option} requests. */
+    static List<Account> selectAccounts(ClusterConfig config, AccessProtocol protocol, String option, int count) {
+        List<Account> accounts = config.getAccounts(protocol);
+        LoadOptions.requireRange(option, count, 0, accounts.size());
+        return accounts.subList(0, count);
     }
 
     static double estimateTotalCores(List<SessionPlan> sessions) {
@@ -109,6 +120,28 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
             cumulativeCores += cores;
         }
         return groups;
+    }
+
+    private static List<Endpoint> listGateways(ClusterConfig config, Account account) {
+        if (!account.protocol().isFix()) {
+            return config.getNodes(NodeKind.GATEWAY).stream()
+                    .map(gateway -> gateway.getEndpoint(Service.ORDER))
+                    .toList();
+        }
+        if (config.tls().isEnabled(Service.FIX)) {
+            throw new IllegalArgumentException("the cluster has [tls.fix], but wex load sends FIX only without TLS");
+        }
+        return config.getFixEndpoints(account);
+    }
+
+    /** One node of a FIX shard does the work wherever a session connects, so only native sessions are balanced. */
+    private static List<SessionPlan> groupByGateway(List<SessionPlan> sessions) {
+        return sessions.stream()
+                .collect(Collectors.groupingBy(SessionPlan::gateways, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(group -> (group.get(0).account.protocol().isFix() ? group : balanceGateways(group)).stream())
+                .toList();
     }
 
     private static List<List<SessionPlan>> createGroups(int groupCount) {

@@ -141,6 +141,11 @@ public final class Fields {
         return isNegative || !isExact || units > Integer.MAX_VALUE ? OUT_OF_RANGE : (int) units;
     }
 
+    /** Returns a price in units of $0.0001, or {@link #OUT_OF_RANGE}. */
+    public int getPrice(int tag) {
+        return getDecimal(tag, RequestParser.PRICE_SCALE);
+    }
+
     /** Returns a UTC timestamp as seconds since 1970, whatever the precision of its fraction. */
     public long getEpochSecond(int tag) {
         FIXValue value = getValue(tag);

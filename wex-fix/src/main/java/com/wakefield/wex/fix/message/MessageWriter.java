@@ -28,6 +28,7 @@ public final class MessageWriter {
     private final byte[] bytes = new byte[BODY_OFFSET + MessageReader.MAX_BODY_LENGTH + TRAILER_LENGTH];
     private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
     private final FIXTimestamp timestamp = new FIXTimestamp();
+    private final StringBuilder symbolText = new StringBuilder();
     private long timestampEpochSecond;
 
     /** Starts a message with the standard header, and returns it for adding fields. */
@@ -57,6 +58,14 @@ public final class MessageWriter {
     public void addPrice(int tag, int price) {
         message.addField(tag)
                 .setFloat((double) price / Prices.UNITS_PER_DOLLAR, price % Prices.UNITS_PER_CENT == 0 ? 2 : 4);
+    }
+
+    public void addSymbol(long symbol) {
+        symbolText.setLength(0);
+        for (long remaining = symbol; remaining != 0; remaining >>>= Byte.SIZE) {
+            symbolText.append((char) (remaining & 0xff));
+        }
+        message.addField(FIX44Tags.Symbol).setString(symbolText);
     }
 
     /** Returns the bytes of the message, which are valid until the next one is finished. */

@@ -85,7 +85,7 @@ final class OrderMessageFormatter {
 
     private void addOrder(FIXMessage message, FixOrderDecoder order) {
         message.addField(FIX44Tags.OrdStatus).setChar((char) order.status());
-        addSymbol(message, order.symbol());
+        writer.addSymbol(order.symbol());
         message.addField(FIX44Tags.Side).setChar((char) order.side());
         message.addField(FIX44Tags.OrderQty).setInt(order.quantity());
         if (order.exchangeOrderId() != 0) {
@@ -128,7 +128,7 @@ final class OrderMessageFormatter {
         }
         message.addField(FIX44Tags.TotalAffectedOrders).setInt(stored.lastQuantity());
         if (order.symbol() != Symbols.ALL) {
-            addSymbol(message, order.symbol());
+            writer.addSymbol(order.symbol());
         }
     }
 
@@ -144,14 +144,6 @@ final class OrderMessageFormatter {
             text.append(stored.partition());
         }
         return text.append('-').append(stored.execSequence());
-    }
-
-    private void addSymbol(FIXMessage message, long symbol) {
-        text.setLength(0);
-        for (long remaining = symbol; remaining != 0; remaining >>>= Byte.SIZE) {
-            text.append((char) (remaining & 0xff));
-        }
-        message.addField(FIX44Tags.Symbol).setString(text);
     }
 
     private void addIdentifier(FIXMessage message, int tag, DirectBuffer buffer, int offset) {

@@ -29,7 +29,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * causes an {@link InvalidFieldException}. Any other unsupported value becomes the input's refusal reason.
  */
 public final class RequestParser {
-    private static final int PRICE_SCALE = 4;
+    static final int PRICE_SCALE = 4;
     private static final String DEFINED_SIDES = "123456789ABCDEFG";
 
     private final FixRequestInputEncoder input = new FixRequestInputEncoder();
