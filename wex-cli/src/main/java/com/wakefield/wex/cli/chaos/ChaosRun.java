@@ -3,6 +3,8 @@ package com.wakefield.wex.cli.chaos;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.cli.load.LoadSummary;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.TextFiles;
@@ -38,11 +40,17 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         }
         trial.getCluster().startNodes(Trial.READY_TIMEOUT, progress::println);
         FaultInjector injector = new FaultInjector(trial, progress);
+        ClusterConfig config = injector.getConfig();
+        boolean hasFix = config.getFixShardCount() > 0;
         LoadRun load = trial.startSurge(
                 progress,
                 "--rate=" + options.rate,
                 "--seconds=" + options.seconds,
                 "--seed=" + seed,
+                "--sessions=" + config.getAccounts(AccessProtocol.NATIVE).size(),
+                "--fix-sessions="
+                        + (hasFix ? config.getAccounts(AccessProtocol.FIX).size() : 0),
+                "--fix-drop-copies=" + (hasFix ? 1 : 0),
                 "--timeout=" + Trial.READY_TIMEOUT.toSeconds(),
                 "--hot-symbol-rate=" + scenario.getHotSymbolRate(options.rate),
                 "--subscriber-groups=" + writeSubscriberGroups(trial));

@@ -50,6 +50,14 @@ final class FaultInjector {
         return primaries;
     }
 
+    List<NodeConfig> findFixPrimaries() throws InterruptedException {
+        List<NodeConfig> primaries = new ArrayList<>();
+        for (int shard = 0; shard < config.getFixShardCount(); shard++) {
+            primaries.add(cluster.waitForPrimary(config.getFixGateways(shard), Trial.READY_TIMEOUT));
+        }
+        return primaries;
+    }
+
     void waitUntilReady(List<NodeConfig> nodes) throws InterruptedException {
         cluster.waitUntilReady(nodes, Trial.READY_TIMEOUT);
     }

@@ -1,8 +1,10 @@
 package com.wakefield.wex.cli.chaos;
 
 import com.wakefield.wex.cli.load.LoadRun;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.config.SettingsTable;
 import java.io.IOException;
@@ -65,9 +67,14 @@ final class RandomFaults implements Callable<Void> {
 
     static void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
             throws InterruptedException {
-        Collection<List<NodeConfig>> groups = injector.getConfig().nodes().stream()
+        ClusterConfig config = injector.getConfig();
+        Collection<List<NodeConfig>> groups = config.nodes().stream()
                 .collect(Collectors.groupingBy(
-                        node -> List.of(node.kind(), node.partition()), LinkedHashMap::new, Collectors.toList()))
+                        node -> List.of(
+                                node.kind(),
+                                node.kind() == NodeKind.FIX_GATEWAY ? config.getFixShard(node) : node.partition()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .values();
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
@@ -89,9 +96,10 @@ final class RandomFaults implements Callable<Void> {
     /** The group is ready before each fault that loses data, so at most one replica ever lacks what it has saved. */
     @Override
     public Void call() throws IOException, InterruptedException {
+        NodeKind kind = group.get(0).kind();
         Thread.sleep(random.nextInt(MAX_INTERVAL_MS));
         do {
-            injectFault(group.get(0).kind().hasPartition() ? ALL_TYPES : TYPES_WITHOUT_DATA_LOSS);
+            injectFault(kind.hasPartition() || kind.isReplicated() ? ALL_TYPES : TYPES_WITHOUT_DATA_LOSS);
             if (random.nextDouble() < DOUBLE_FAULT_PROBABILITY) {
                 injectFault(TYPES_WITHOUT_DATA_LOSS);
             }

@@ -100,6 +100,35 @@ enum Scenario {
         }
     },
 
+    /** Each FIX shard's primary loses its disk; the next one freezes; the third dies with the partitions' primaries. */
+    FIX_FAILOVER {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> primaries = injector.findFixPrimaries();
+            if (primaries.isEmpty()) {
+                throw new IllegalArgumentException("--fix-shards is 0; this scenario needs at least 1");
+            }
+            injector.pauseNodes(primaries);
+            Thread.sleep(RETRY_BACKLOG_MS);
+            for (NodeConfig primary : primaries) {
+                injector.restartWithEmptyDisk(primary);
+            }
+            injector.waitUntilReady(primaries);
+
+            primaries = injector.findFixPrimaries();
+            injector.pauseNodes(primaries);
+            Thread.sleep(FIX_FREEZE_MS);
+            injector.resumeNodes(primaries);
+
+            primaries = injector.findFixPrimaries();
+            primaries.addAll(injector.findPrimaries());
+            injector.killNodes(primaries);
+            injector.restartNodes(primaries);
+        }
+    },
+
     /** kill -9 of all three replicas of a partition at once. */
     REPLICA_SET_KILL {
         @Override
@@ -116,6 +145,9 @@ enum Scenario {
     private static final long BACKUP_LAG_MS = 2_000;
     private static final long RETRY_BACKLOG_MS = 300;
     private static final int MAX_START_DELAY_MS = 2_000;
+
+    /** Longer than the initiators' timeout, so the old primary resumes with sessions that have moved on. */
+    private static final long FIX_FREEZE_MS = 3_000;
 
     /** Injects faults while {@code load} runs, and returns with every node running and every link restored. */
     abstract void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)

@@ -60,9 +60,15 @@ public final class LocalCluster {
 
     /** Waits until exactly one replica of {@code partition} is the primary, and returns it. */
     public NodeConfig waitForPrimary(int partition, Duration timeout) throws InterruptedException {
-        List<NodeConfig> nodes = directory.getNodes().stream()
-                .filter(node -> node.partition() == partition)
-                .toList();
+        return waitForPrimary(
+                directory.getNodes().stream()
+                        .filter(node -> node.partition() == partition)
+                        .toList(),
+                timeout);
+    }
+
+    /** Waits until exactly one of {@code nodes} is a primary, and returns it. */
+    public NodeConfig waitForPrimary(List<NodeConfig> nodes, Duration timeout) throws InterruptedException {
         List<NodeStatus> lastStatuses = pollStatuses(
                 nodes,
                 timeout,
