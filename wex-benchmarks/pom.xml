@@ -12,10 +12,11 @@
   <packaging>pom</packaging>
   <description>Comparisons with other systems, run by the scripts in benchmarks/. Not shipped.</description>
 
-  <!-- Two modules, because aeron-all bundles its own copy of Agrona. -->
+  <!-- One module for each peer, because aeron-all bundles its own copy of Agrona. -->
   <modules>
     <module>matcher</module>
     <module>aeron</module>
+    <module>fix</module>
   </modules>
 
   <dependencies>
