@@ -100,7 +100,8 @@ final class HistoryDigester implements HistoryListener {
                 && (!stream.predatesLatestLogin(report) || requests.hasRequest(report))) {
             request = requests.checkAnswer(report);
         }
-        if (StreamHasher.needsRequest(report)) {
+        // A FIX drop copy cannot tell which reports are answers.
+        if (StreamHasher.needsRequest(report) || receivingSession != report.session()) {
             if (request == null) {
                 hasher.addUnknownRequest();
             } else {

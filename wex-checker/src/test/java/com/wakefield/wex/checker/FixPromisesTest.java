@@ -55,6 +55,18 @@ class FixPromisesTest {
     }
 
     @Test
+    void shouldAcceptADropCopyThatKnowsNoRequestOrOrderIds() {
+        int dropCopy = FIX_SESSION + 1;
+        Report accepted = run.journalRequest(run.sendOrder(SELLER, 1, 100)).get(0);
+        run.deliverReport(accepted);
+        accepted.getEncoder().requestId(0).orderId(0).firstOrderId(0);
+        run.getWriter().recordFixMessage(dropCopy, FixDelivery.LOGON, 1, 2, 0);
+        run.getWriter().recordReport(dropCopy, accepted.getDecoder(), 0);
+
+        assertClean(run.checkWithJournals());
+    }
+
+    @Test
     void shouldCatchALostFill() {
         enterOrder(1);
         buyShares(1);
