@@ -80,5 +80,7 @@
     <field name="operatorName" id="2" type="OperatorName"/>
   </sbe:message>
 
-  <sbe:message name="RecoveryNoticeInput" id="43" description="Tells each trading session that entries may be lost."/>
+  <sbe:message name="RecoveryInput" id="43" description="Saved entries may be lost: renumbers, notifies and cancels.">
+    <field name="recoveryNumber" id="1" type="uint16" description="No effect unless it is the highest so far."/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker;
 
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.checker.digest.FeedDigest;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.JournalDigest;
@@ -144,7 +145,7 @@ final class JournalDigester {
 
     private void onInput(long timestampNs, Frame input) {
         exchange.onInput(timestampNs, input);
-        if (input.getType() == HaltInputDecoder.TEMPLATE_ID || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID) {
+        if (input.getType() == HaltInputDecoder.TEMPLATE_ID || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
             // A change of status is an event without a report.
             changedFeeds.addAll(feeds.values());
         }

@@ -78,7 +78,8 @@ final class StreamHasher {
 
     void addReport(ReportDecoder report) {
         reportHash += hashReport(id, report);
-        if (++reportSequence == nextCheckpointSequence) {
+        reportSequence = report.reportSequence();
+        if (reportSequence >= nextCheckpointSequence) {
             addCheckpoint();
         }
     }

@@ -155,14 +155,15 @@ final class MemberLogin {
             member.reject(LoginRejectReason.INVALID_RESUME_POSITION, loginNumber);
             return;
         }
-        member.getConnection()
+        long lastReportSequence = status.lastReportSequence();
+        long highestOrderId = status.highestOrderId();
+        stream.open(lastSeenSequence + 1, nextSequence -> member.getConnection()
                 .append(new StreamOpenedEncoder())
                 .session(stream.getSession())
                 .partition(partition.getIndex())
-                .lastReportSequence(status.lastReportSequence())
-                .nextReportSequence(lastSeenSequence + 1)
-                .highestOrderId(status.highestOrderId());
-        stream.open(lastSeenSequence + 1);
+                .lastReportSequence(lastReportSequence)
+                .nextReportSequence(nextSequence)
+                .highestOrderId(highestOrderId));
     }
 
     private void acceptIfConfirmed() {

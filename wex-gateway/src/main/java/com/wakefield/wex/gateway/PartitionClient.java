@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.Recoveries;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -42,14 +43,14 @@ final class PartitionClient {
 
     private final EventLoop loop;
     private final int index;
-    private final long linkId;
-    private final InputWindow window;
     private final ReportRouter reportRouter = new ReportRouter();
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
     private final Set<Long> connectedLoginTokens = new LinkedHashSet<>();
     private final Timer expiryTimer;
     private final List<ReplicaLink> replicas;
     private final ReportSourceSelector sourceSelector;
+    private long linkId;
+    private InputWindow window;
     private @Nullable ReplicaLink primary;
     private long epoch;
     private long seenEpoch;
@@ -172,6 +173,9 @@ final class PartitionClient {
                 epoch = Math.max(epoch, replica.getEpoch());
             }
         }
+        if (previousEpoch != 0 && Recoveries.getRecoveryNumber(epoch) > Recoveries.getRecoveryNumber(previousEpoch)) {
+            resetLink();
+        }
         primary = replicas.stream()
                 .filter(replica -> replica.getRole() == ReplicaRole.PRIMARY && replica.getEpoch() == epoch)
                 .findAny()
@@ -205,6 +209,17 @@ final class PartitionClient {
                     .loginToken(loginToken)
                     .connected(Booleans.encode(connected));
         }
+    }
+
+    /** A recovered journal may lack acknowledged inputs and logins, so this gateway starts over like a new process. */
+    private void resetLink() {
+        LOG.warn("an operator has recovered partition {}; disconnecting the members", index);
+        linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+        window = new InputWindow(loop.getStageLatencies());
+        seenEpoch = 0;
+        seenPosition = 0;
+        reportRouter.disconnectMembers("partition " + index + " has been recovered; log in again");
+        replicas.forEach(replica -> replica.getConnection().close());
     }
 
     private void expireHeldOrders() {

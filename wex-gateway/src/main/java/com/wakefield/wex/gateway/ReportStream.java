@@ -1,5 +1,9 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import java.util.function.LongConsumer;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import java.util.function.BiConsumer;
@@ -11,7 +15,9 @@ final class ReportStream {
     private final MemberOutput output;
     private final int session;
     private final BiConsumer<ReportStream, SessionStatusDecoder> statusHandler;
+    private final ReportDecoder reportDecoder = new ReportDecoder();
     private long nextSequence = NOT_OPEN;
+    private LongConsumer announcer = firstSequence -> {};
     private long lastKnownSequence;
     private boolean needsNewerStatus;
 
@@ -29,8 +35,11 @@ final class ReportStream {
         return nextSequence != NOT_OPEN;
     }
 
-    void open(long firstSequence) {
+    /** Opens the stream. {@code announcer} tells the member where it starts, now and at each recovery notice. */
+    void open(long firstSequence, LongConsumer announcer) {
+        this.announcer = announcer;
         nextSequence = firstSequence;
+        announcer.accept(firstSequence);
     }
 
     void disconnectMember(String cause) {
@@ -58,6 +67,10 @@ final class ReportStream {
             nextSequence++;
             return true;
         }
+        if (reportSequence > nextSequence && skipsNextSequence(report.decode(reportDecoder))) {
+            open(reportSequence, announcer);
+            return offer(report, reportSequence);
+        }
         lastKnownSequence = Math.max(lastKnownSequence, reportSequence);
         return reportSequence < nextSequence;
     }
@@ -66,5 +79,12 @@ final class ReportStream {
         lastKnownSequence = Math.max(lastKnownSequence, status.lastReportSequence());
         needsNewerStatus = false;
         statusHandler.accept(this, status);
+    }
+
+    /** A recovery notice names the last report that has survived. No report has a number between the two. */
+    private boolean skipsNextSequence(ReportDecoder report) {
+        return report.reportType() == ReportType.NOTICE
+                && report.reason() == Reason.PARTITION_RECOVERED
+                && report.previousOrderId() < nextSequence;
     }
 }

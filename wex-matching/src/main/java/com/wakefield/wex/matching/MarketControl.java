@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
@@ -16,7 +17,7 @@ import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.RecoveryNoticeInputDecoder;
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
@@ -53,7 +54,7 @@ final class MarketControl {
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
-            case RecoveryNoticeInputDecoder.TEMPLATE_ID -> onRecoveryNotice();
+            case RecoveryInputDecoder.TEMPLATE_ID -> onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
             default -> throw input.createUnexpectedTypeException();
         }
     }
@@ -138,11 +139,27 @@ final class MarketControl {
         state.commandIds.add(input.commandId());
     }
 
-    private void onRecoveryNotice() {
+    private void onRecovery(int recoveryNumber) {
+        if (recoveryNumber <= state.getRecoveryNumber()) {
+            return;
+        }
+        state.exchangeOrderCount = Recoveries.moveCounter(state.exchangeOrderCount, recoveryNumber);
+        state.matchCount = Recoveries.moveCounter(state.matchCount, recoveryNumber);
+        for (OrderBook book : state.books) {
+            recordStatusEvent(book, Recoveries.moveCounter(book.getSymbolSequence(), recoveryNumber) + 1);
+        }
         for (Session session : state.getSessions()) {
             if (session.rules != null) {
-                reports.reportNotice(session, Reason.PARTITION_RECOVERED);
+                long survivingSequence = session.lastReportSequence;
+                session.lastReportSequence = Recoveries.moveCounter(survivingSequence, recoveryNumber);
+                reports.reportRecovery(session, survivingSequence);
+                session.survivingSequencesByNotice.put(session.lastReportSequence, survivingSequence);
             }
+        }
+        // A lost entry may have canceled or filled any open order, so none may remain for the next input to trade with.
+        massCanceler.cancelOpenOrders(state.getSessions(), Reason.PARTITION_RECOVERED);
+        while (!state.unfinishedMassCancels.isEmpty()) {
+            massCanceler.continueOldestMassCancel();
         }
     }
 
@@ -160,10 +177,14 @@ final class MarketControl {
         MarketStatus previousStatus = book.status;
         state.updateRestrictions(book);
         if (book.status != previousStatus) {
-            Book.recordEvent(state.bookTable.getAddress(book.getListingIndex()), reports.getTimestampNs());
-            if (bookListener != null) {
-                bookListener.onStatusChanged(book);
-            }
+            recordStatusEvent(book, book.getSymbolSequence() + 1);
+        }
+    }
+
+    private void recordStatusEvent(OrderBook book, long symbolSequence) {
+        Book.setLastEvent(state.bookTable.getAddress(book.getListingIndex()), symbolSequence, reports.getTimestampNs());
+        if (bookListener != null) {
+            bookListener.onStatusChanged(book);
         }
     }
 }

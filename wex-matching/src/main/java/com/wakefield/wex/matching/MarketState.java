@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -127,6 +128,10 @@ final class MarketState implements AutoCloseable {
 
     long getBookSide(long order) {
         return Book.getSide(bookTable.getAddress(Order.getListingIndex(order)), Order.getSide(order));
+    }
+
+    int getRecoveryNumber() {
+        return Recoveries.getRecoveryNumber(exchangeOrderCount);
     }
 
     long assignExchangeOrderId() {

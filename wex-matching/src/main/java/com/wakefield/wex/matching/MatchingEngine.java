@@ -156,6 +156,17 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return state.commandIds.contains(commandId);
     }
 
+    /** Returns {@code reportSequence}, or if a recovery has skipped that number, the number of its notice. */
+    public long skipUnusedSequences(int session, long reportSequence) {
+        Session found = state.findSession(session);
+        return found == null ? reportSequence : found.skipUnusedSequences(reportSequence);
+    }
+
+    /** Returns the number of the last {@code RecoveryInput}, or 0. */
+    public int getRecoveryNumber() {
+        return state.getRecoveryNumber();
+    }
+
     /** Returns the book of {@code symbol}, or null if it is not listed. */
     public @Nullable OrderBook findBook(long symbol) {
         if (isClosed) {

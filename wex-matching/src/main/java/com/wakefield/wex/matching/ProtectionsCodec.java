@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import java.util.Map;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import java.io.DataInput;
@@ -23,6 +24,7 @@ final class ProtectionsCodec {
         }
         for (Session session : state.getSessions()) {
             output.writeInt(session.gracePeriodMs);
+            writeNotices(output, session);
             SessionRules rules = session.rules;
             output.writeBoolean(rules != null);
             if (rules != null) {
@@ -46,11 +48,26 @@ final class ProtectionsCodec {
         }
         for (Session session : state.getSessions()) {
             state.setGracePeriodMs(session, input.readInt());
+            readNotices(input, session);
             if (input.readBoolean()) {
                 session.rules = new SessionRules(
                         input.readLong(), input.readInt(), input.readLong(), SelfTradePrevention.get(input.readByte()));
             }
             state.updateRestrictions(session);
+        }
+    }
+
+    private static void writeNotices(DataOutput output, Session session) throws IOException {
+        output.writeShort(session.survivingSequencesByNotice.size());
+        for (Map.Entry<Long, Long> notice : session.survivingSequencesByNotice.entrySet()) {
+            output.writeLong(notice.getKey());
+            output.writeLong(notice.getValue());
+        }
+    }
+
+    private static void readNotices(DataInput input, Session session) throws IOException {
+        for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
+            session.survivingSequencesByNotice.put(input.readLong(), input.readLong());
         }
     }
 

@@ -106,11 +106,12 @@ final class ReportWriter {
         }
     }
 
-    void reportNotice(Session session, Reason reason) {
+    void reportRecovery(Session session, long survivingSequence) {
         long block = startReport(ReportType.NOTICE, session);
         encodeOrder(block, 0, 0, 0, Side.NONE.value(), 0, 0);
         encodeOutcome(block, 0, 0, 0);
-        putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
+        putByte(block + ReportEncoder.reasonEncodingOffset(), Reason.PARTITION_RECOVERED.value());
+        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), survivingSequence);
     }
 
     /** Reports a request that had no effect on any book. */

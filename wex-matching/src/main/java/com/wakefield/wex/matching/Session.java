@@ -1,5 +1,8 @@
 package com.wakefield.wex.matching;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.SessionRules;
 import org.agrona.UnsafeApi;
@@ -27,6 +30,9 @@ final class Session {
     @Nullable
     SessionRules rules;
 
+    /** For the sequence number of each recovery notice, that of the report before it. Those in between are unused. */
+    final NavigableMap<Long, Long> survivingSequencesByNotice = new TreeMap<>();
+
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;
 
@@ -39,6 +45,11 @@ final class Session {
 
     boolean isCurrentLogin(int number) {
         return number == loginNumber && number != 0;
+    }
+
+    long skipUnusedSequences(long reportSequence) {
+        Map.Entry<Long, Long> notice = survivingSequencesByNotice.ceilingEntry(reportSequence);
+        return notice != null && reportSequence > notice.getValue() ? notice.getKey() : reportSequence;
     }
 
     /** Returns the self-trade prevention of an incoming order of this session, as {@link OrderFlags}. */

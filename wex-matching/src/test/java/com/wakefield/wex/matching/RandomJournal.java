@@ -120,7 +120,7 @@ final class RandomJournal {
                 ControlInputs.encodeDisconnect(
                         session, loginNumbers.getOrDefault(session, 0) - (cancelsOrders ? 0 : 1));
             case 6 -> ControlInputs.encodeAudit(random.nextLong(), "operator", "halt");
-            default -> ControlInputs.encodeRecoveryNotice();
+            default -> ControlInputs.encodeRecovery(cancelsOrders ? random.nextInt(10) : 0);
         };
     }
 

@@ -72,12 +72,12 @@ final class ReportSender {
 
     /** Sends one batch of reports from {@code nextReportSequence}, if there are any, and then the session's status. */
     void requestReplay(int session, long nextReportSequence) {
-        boolean isCurrent =
-                nextReportSequence > replica.getStateMachine().getEngine().getLastReportSequence(session);
+        MatchingEngine engine = replica.getStateMachine().getEngine();
+        boolean isCurrent = nextReportSequence > engine.getLastReportSequence(session);
         // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
         sendStatus(session, isCurrent);
         if (!isCurrent) {
-            replayRequests.add(new ReplayRequest(session, nextReportSequence));
+            replayRequests.add(new ReplayRequest(session, engine.skipUnusedSequences(session, nextReportSequence)));
         }
     }
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.Recoveries;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class SessionReports {
 
     /** Returns the sealed blocks from the one that holds {@code reportSequence} to the end of its group. */
     BlockRange findBlocks(long reportSequence) {
-        long firstBlockIndex = (reportSequence - 1) / ReportBlock.CAPACITY;
+        long firstBlockIndex = (Recoveries.getOrdinal(reportSequence) - 1) / ReportBlock.CAPACITY;
         int groupIndex = (int) (firstBlockIndex / BLOCKS_PER_GROUP);
         if (groupIndex < groupEndPositions.size()) {
             return new BlockRange(

@@ -7,7 +7,7 @@ import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.HaltInputEncoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputEncoder;
-import com.wakefield.wex.protocol.codec.RecoveryNoticeInputEncoder;
+import com.wakefield.wex.protocol.codec.RecoveryInputEncoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.util.function.Consumer;
@@ -61,8 +61,8 @@ public final class ControlInputs {
         return frame;
     }
 
-    public static DirectBuffer encodeRecoveryNotice() {
-        return Frame.allocate(new RecoveryNoticeInputEncoder());
+    public static DirectBuffer encodeRecovery(int recoveryNumber) {
+        return encodeInput(new RecoveryInputEncoder(), input -> input.recoveryNumber(recoveryNumber));
     }
 
     private static <T extends MessageEncoderFlyweight> DirectBuffer encodeInput(T encoder, Consumer<T> fieldWriter) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -60,6 +61,10 @@ public final class ReferenceBook {
 
     public long getSymbolSequence() {
         return symbolSequence;
+    }
+
+    void recordRecovery(int recoveryNumber) {
+        symbolSequence = Recoveries.moveCounter(symbolSequence, recoveryNumber) + 1;
     }
 
     public MarketStatus getStatus() {

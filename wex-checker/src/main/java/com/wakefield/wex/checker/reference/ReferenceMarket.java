@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
@@ -17,7 +18,7 @@ import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.RecoveryNoticeInputDecoder;
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
@@ -43,6 +44,7 @@ final class ReferenceMarket {
     private boolean dayStarted;
     private boolean closed;
     private boolean halted;
+    private int lastRecoveryNumber;
 
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
@@ -59,7 +61,7 @@ final class ReferenceMarket {
             case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
-            case RecoveryNoticeInputDecoder.TEMPLATE_ID -> onRecoveryNotice();
+            case RecoveryInputDecoder.TEMPLATE_ID -> onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
             case ContinueInputDecoder.TEMPLATE_ID -> onContinue();
             case LinkProgressInputDecoder.TEMPLATE_ID, AuditInputDecoder.TEMPLATE_ID -> {}
             default -> throw input.createUnexpectedTypeException();
@@ -136,10 +138,23 @@ final class ReferenceMarket {
         }
     }
 
-    private void onRecoveryNotice() {
-        for (int session : reporter.findSessions(candidate -> candidate.rules != null)) {
-            reporter.beginReport(ReportType.NOTICE, session, Symbols.ALL).reason(Reason.PARTITION_RECOVERED);
+    private void onRecovery(int recoveryNumber) {
+        if (recoveryNumber <= lastRecoveryNumber) {
+            return;
+        }
+        lastRecoveryNumber = recoveryNumber;
+        reporter.moveIdCounters(recoveryNumber);
+        books.forEach(book -> book.recordRecovery(recoveryNumber));
+        for (int id : reporter.findSessions(candidate -> candidate.rules != null)) {
+            ReferenceSession session = reporter.getSession(id);
+            long survivingSequence = session.lastReportSequence;
+            session.lastReportSequence = Recoveries.moveCounter(survivingSequence, recoveryNumber);
+            reporter.beginReport(ReportType.NOTICE, id, Symbols.ALL).reason(Reason.PARTITION_RECOVERED).previousOrderId(survivingSequence);
             reporter.sendReport();
+        }
+        cancelOpenOrders(session -> true, Reason.PARTITION_RECOVERED);
+        while (!unfinishedMassCancels.isEmpty()) {
+            onContinue();
         }
     }
 

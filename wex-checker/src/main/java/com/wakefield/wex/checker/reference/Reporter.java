@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ReportListener;
@@ -52,6 +53,11 @@ final class Reporter {
     List<Integer> findSessions(Predicate<ReferenceSession> filter) {
         return new TreeSet<>(sessions.keySet())
                 .stream().filter(session -> filter.test(getSession(session))).toList();
+    }
+
+    void moveIdCounters(int recoveryNumber) {
+        exchangeOrderCount = Recoveries.moveCounter(exchangeOrderCount, recoveryNumber);
+        matchCount = Recoveries.moveCounter(matchCount, recoveryNumber);
     }
 
     long assignExchangeOrderId() {

@@ -36,6 +36,7 @@ final class ReportPrinter {
                 report.reportType() == ReportType.MASS_CANCELED || report.reportType() == ReportType.NOTICE,
                 "partition",
                 report.partition());
+        printField(report.reportType() == ReportType.NOTICE, "last_surviving_report", report.previousOrderId());
         printField(report.reason() != Reason.NONE, "reason", EnumNames.format(report.reason()));
         output.println();
     }

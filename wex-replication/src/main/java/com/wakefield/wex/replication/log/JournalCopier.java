@@ -1,0 +1,67 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.transport.Disk;
+import org.agrona.DirectBuffer;
+
+/** Builds a journal in an empty directory from the intact entries of another, on the calling thread. */
+public final class JournalCopier implements AutoCloseable {
+    private final LogSizes sizes;
+    private final SegmentFiles targetFiles;
+    private final JournalIndex index = new JournalIndex();
+    private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH + LogRecord.MAX_LENGTH);
+    private int batchLength;
+    private long lastTimestampNs;
+
+    public JournalCopier(Disk target, LogSizes sizes) {
+        this.sizes = sizes;
+        this.targetFiles = new SegmentFiles(target, LogKind.JOURNAL, sizes);
+    }
+
+    /** Copies the entries of {@code source} up to its end or its first damage. Call this once, and first. */
+    public void copyIntactEntries(Disk source) {
+        try (JournalReader reader = new JournalReader(new SegmentFiles(source, LogKind.JOURNAL, sizes), index)) {
+            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                batch.getBuffer().putBytes(batchLength, entry.getBuffer(), entry.getOffset(), entry.getLength());
+                extendBatch(entry);
+            }
+        }
+    }
+
+    /** Adds an entry that holds the frame {@code input}. */
+    public void appendEntry(long epoch, long wallClockNs, DirectBuffer input) {
+        batch.getBuffer().putBytes(batchLength + LogRecord.HEADER_LENGTH, input, 0, input.capacity());
+        LogRecord entry = batch.seal(
+                batchLength,
+                input.capacity(),
+                index.getEndPosition(),
+                epoch,
+                Math.max(wallClockNs, lastTimestampNs),
+                index.getLastChecksum());
+        index.add(entry);
+        extendBatch(entry);
+    }
+
+    /** Makes the new journal durable. */
+    @Override
+    public void close() {
+        try (targetFiles) {
+            writeBatch();
+            targetFiles.sync(0, index.getEndPosition());
+        }
+    }
+
+    private void extendBatch(LogRecord entry) {
+        lastTimestampNs = entry.getTimestampNs();
+        batchLength += entry.getLength();
+        if (batchLength >= RecordBuffer.BATCH_LENGTH) {
+            writeBatch();
+        }
+    }
+
+    private void writeBatch() {
+        batch.store(targetFiles, 0, batchLength);
+        batchLength = 0;
+    }
+}
