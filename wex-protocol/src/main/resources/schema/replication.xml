@@ -108,4 +108,6 @@
     <field name="endPosition" id="3" type="int64" description="The vote is valid only for a journal that reaches this."/>
     <field name="generations" id="4" type="Generations"/>
   </sbe:message>
+
+  <sbe:message name="DrainNotice" id="83" description="Follows each PeerStatus of a replica that is about to stop."/>
 </sbe:messageSchema>

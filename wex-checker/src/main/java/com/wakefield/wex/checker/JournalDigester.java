@@ -1,6 +1,5 @@
 package com.wakefield.wex.checker;
 
-import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.checker.digest.FeedDigest;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.JournalDigest;
@@ -17,6 +16,7 @@ import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import java.util.ArrayList;
@@ -145,7 +145,9 @@ final class JournalDigester {
 
     private void onInput(long timestampNs, Frame input) {
         exchange.onInput(timestampNs, input);
-        if (input.getType() == HaltInputDecoder.TEMPLATE_ID || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
+        if (input.getType() == HaltInputDecoder.TEMPLATE_ID
+                || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID
+                || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
             // A change of status is an event without a report.
             changedFeeds.addAll(feeds.values());
         }

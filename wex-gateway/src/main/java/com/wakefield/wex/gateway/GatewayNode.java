@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -70,6 +73,17 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public boolean isReady() {
         return !drain.hasStarted() && partitions.stream().allMatch(PartitionClient::hasPrimary);
+    }
+
+    @Override
+    public void registerOperations(OperationRegistry registry) {
+        registry.register(
+                SeenEntry.QUERY,
+                (operator, query) -> partitions.stream()
+                        .filter(partition -> partition.getIndex() == query.partition())
+                        .findAny()
+                        .orElseThrow(() -> new OperationException("the cluster has no partition " + query.partition()))
+                        .getSeenEntry());
     }
 
     @Override

@@ -157,13 +157,15 @@ final class MemberLogin {
         }
         long lastReportSequence = status.lastReportSequence();
         long highestOrderId = status.highestOrderId();
-        stream.open(lastSeenSequence + 1, nextSequence -> member.getConnection()
-                .append(new StreamOpenedEncoder())
-                .session(stream.getSession())
-                .partition(partition.getIndex())
-                .lastReportSequence(lastReportSequence)
-                .nextReportSequence(nextSequence)
-                .highestOrderId(highestOrderId));
+        stream.open(
+                lastSeenSequence + 1,
+                nextSequence -> member.getConnection()
+                        .append(new StreamOpenedEncoder())
+                        .session(stream.getSession())
+                        .partition(partition.getIndex())
+                        .lastReportSequence(lastReportSequence)
+                        .nextReportSequence(nextSequence)
+                        .highestOrderId(highestOrderId));
     }
 
     private void acceptIfConfirmed() {

@@ -1,15 +1,16 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.Recoveries;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
@@ -90,6 +91,10 @@ final class PartitionClient {
         sink.addCounter(
                 "inputs", "The requests and logins that a partition has saved.", window.getFirstSequence() - 1, labels);
         sink.addCounter("busy_replies", "The orders that were answered with busy or unavailable.", busyCount, labels);
+    }
+
+    SeenEntry getSeenEntry() {
+        return new SeenEntry(seenEpoch, seenPosition);
     }
 
     boolean hasPrimary() {

@@ -1,12 +1,12 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
-import java.util.function.LongConsumer;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /** One member connection's position in the reports of one session in one partition. */
 final class ReportStream {

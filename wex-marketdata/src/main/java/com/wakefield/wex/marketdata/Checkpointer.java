@@ -84,11 +84,15 @@ final class Checkpointer {
         lastPosition = header.cursor().position();
         if (lastPosition == 0 && disk.exists(FILE_NAME)) {
             LOG.warn("{}: the checkpoint is damaged or outdated; replaying the whole journal", node.name());
-            disk.delete(FILE_NAME);
-            disk.syncDirectory();
+            deleteCheckpoint();
         }
         itchFeed.resumeAt(header.itchPosition());
         return header.cursor();
+    }
+
+    void deleteCheckpoint() {
+        disk.delete(FILE_NAME);
+        disk.syncDirectory();
     }
 
     /** Starts a checkpoint if one is due. The matcher must have just applied {@code entry}. */

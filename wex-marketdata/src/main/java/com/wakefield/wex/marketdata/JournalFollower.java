@@ -2,6 +2,7 @@ package com.wakefield.wex.marketdata;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -56,6 +57,9 @@ final class JournalFollower {
 
         /** The follower has reached the end of the saved entries, or has not been there for too long. */
         void onCurrentChange(boolean current);
+
+        /** A replica serves in {@code epoch}. This precedes any subscription to it. */
+        default void onServingEpoch(long epoch) {}
     }
 
     private final EventLoop loop;
@@ -92,6 +96,10 @@ final class JournalFollower {
                 new FeedTopology(cluster).getPublishers(node.partition()).indexOf(node);
         this.checkTimer = loop.createTimer(this::checkSource);
         checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+    }
+
+    SeenEntry getSeenEntry() {
+        return new SeenEntry(seenEpoch, position);
     }
 
     boolean isCurrent() {
@@ -261,6 +269,9 @@ final class JournalFollower {
             role = status.role();
             epoch = status.epoch();
             highestEpoch = Math.max(highestEpoch, epoch);
+            if (role != ReplicaRole.RECOVERING) {
+                listener.onServingEpoch(epoch);
+            }
             // A working source is replaced only by the timer, when all statuses of an election have usually arrived.
             if (source == null || !source.isServing()) {
                 checkSource();

@@ -2,6 +2,8 @@ package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
@@ -9,10 +11,12 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.RestartRequiredException;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.List;
 
@@ -31,6 +35,7 @@ public final class PublisherNode implements ManagedNode {
     private final BinaryFeedServer feedServer;
     private final JournalFollower follower;
     private final ClientDrain drain;
+    private int recoveryNumber;
 
     public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
         this.loop = loop;
@@ -44,7 +49,10 @@ public final class PublisherNode implements ManagedNode {
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
         readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         drain = new ClientDrain(loop);
-        follower = new JournalFollower(loop, cluster, node, checkpointer.restoreState(), new JournalListener());
+        JournalCursor start = checkpointer.restoreState();
+        recoveryNumber = Recoveries.getRecoveryNumber(start.epoch());
+        itchFeed.startSession(recoveryNumber);
+        follower = new JournalFollower(loop, cluster, node, start, new JournalListener());
     }
 
     @Override
@@ -68,6 +76,11 @@ public final class PublisherNode implements ManagedNode {
         readinessMonitor.setCluster(config);
         feedServer.setAccounts(config.getAccounts(AccessProtocol.FEED));
         itchFeed.setAccounts(config.getAccounts(AccessProtocol.ITCH));
+    }
+
+    @Override
+    public void registerOperations(OperationRegistry registry) {
+        registry.register(SeenEntry.QUERY, (operator, query) -> follower.getSeenEntry());
     }
 
     @Override
@@ -103,6 +116,20 @@ public final class PublisherNode implements ManagedNode {
             books.onEntryApplied(entry.getTimestampNs());
             checkpointer.onEntryApplied(entry);
             loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - entry.getTimestampNs());
+        }
+
+        @Override
+        public void onServingEpoch(long epoch) {
+            if (Recoveries.getRecoveryNumber(epoch) <= recoveryNumber) {
+                return;
+            }
+            if (follower.getSeenEntry().position() > 0) {
+                checkpointer.deleteCheckpoint();
+                throw new RestartRequiredException(
+                        "an operator has recovered the partition, so this publisher must rebuild its books");
+            }
+            recoveryNumber = Recoveries.getRecoveryNumber(epoch);
+            itchFeed.startSession(recoveryNumber);
         }
 
         @Override

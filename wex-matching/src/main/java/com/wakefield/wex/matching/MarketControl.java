@@ -1,11 +1,11 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
@@ -54,7 +54,8 @@ final class MarketControl {
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
-            case RecoveryInputDecoder.TEMPLATE_ID -> onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
+            case RecoveryInputDecoder.TEMPLATE_ID ->
+                onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
             default -> throw input.createUnexpectedTypeException();
         }
     }

@@ -1,9 +1,9 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package com.wakefield.wex.matching;
 
-import java.util.Map;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Map;
 import java.util.TreeSet;
 import org.agrona.collections.LongHashSet;
 

@@ -1,10 +1,10 @@
 package com.wakefield.wex.matching;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.SessionRules;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
@@ -85,6 +86,10 @@ final class Sequencer {
                 appendOwnInput(ControlInputs.encodeSessionRules(session, rules));
             }
         });
+        int recoveryNumber = Recoveries.getRecoveryNumber(replica.getServingEpoch());
+        if (recoveryNumber > engine.getRecoveryNumber()) {
+            appendOwnInput(ControlInputs.encodeRecovery(recoveryNumber));
+        }
     }
 
     /** Returns the progress of a link. It is valid in the current epoch. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** A text file that records why the replica set halted. While it exists, the replica refuses to start. */
 final class HaltMarker {
@@ -23,13 +24,19 @@ final class HaltMarker {
 
     /** Throws {@link ReplicaStoppedException} with the recorded cause if the marker exists. */
     static void checkAbsent(Disk disk) {
-        if (disk.exists(FILE_NAME)) {
-            ByteBuffer cause = ByteBuffer.allocate(MAX_LENGTH);
-            try (DiskFile file = disk.open(FILE_NAME)) {
-                file.read(cause, 0);
-            }
+        readCause(disk).ifPresent(cause -> {
             throw new ReplicaStoppedException(
-                    "the replica set is halted (" + FILE_NAME + " in " + disk + "): " + UTF_8.decode(cause.flip()));
-        }
+                    "the replica set is halted (" + FILE_NAME + " in " + disk + "): " + cause);
+        });
+    }
+
+    static Optional<String> readCause(Disk disk) {
+        return disk.openReadOnly(FILE_NAME).map(file -> {
+            try (file) {
+                ByteBuffer cause = ByteBuffer.allocate(MAX_LENGTH);
+                file.read(cause, 0);
+                return UTF_8.decode(cause.flip()).toString();
+            }
+        });
     }
 }

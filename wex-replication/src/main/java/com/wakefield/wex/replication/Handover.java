@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.slf4j.Logger;
@@ -12,6 +13,9 @@ import org.slf4j.LoggerFactory;
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final long TIMEOUT_SECONDS = 2;
+
+    /** Consumers retry with a backoff, so they may not yet be connected to a backup that has just started. */
+    private static final long MIN_CONNECTED_NS = MILLISECONDS.toNanos(500);
 
     private final ReplicaState state;
     private final PrimaryRole primaryRole;
@@ -49,7 +53,9 @@ final class Handover {
             probePosition = storage.getJournal().getEndPosition();
             return 1;
         }
-        Peer successor = primaryRole.findCurrentBackup(probePosition);
+        Peer successor = primaryRole.findCurrentBackup(
+                probePosition,
+                peer -> peer.isAlive(nowNs) && !peer.isDraining() && nowNs - peer.getConnectedNs() >= MIN_CONNECTED_NS);
         if (successor != null) {
             requested = false;
             election.electSuccessor(successor);

@@ -29,6 +29,8 @@ final class Peer {
     private long remoteSentNs;
     private long echoedNs;
     private long peakDelayNs;
+    private long connectedNs;
+    private boolean draining;
 
     Peer(int index) {
         this.index = index;
@@ -52,6 +54,20 @@ final class Peer {
         status = null;
         remoteSentNs = 0;
         echoedNs = 0;
+        connectedNs = connection == null ? 0 : connection.getLastFrameNs();
+        draining = false;
+    }
+
+    long getConnectedNs() {
+        return connectedNs;
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    void onDrainNotice() {
+        draining = true;
     }
 
     /**

@@ -86,9 +86,11 @@ final class PeerSet implements Acceptor {
         return null;
     }
 
-    /** Returns whether a peer that is the primary or a backup is responding. */
-    boolean hasRecoveredPeer() {
-        return peers.stream().anyMatch(peer -> peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING));
+    /** Returns whether a responding peer is neither recovering nor draining. */
+    boolean hasPossibleSuccessor() {
+        return peers.stream()
+                .anyMatch(peer ->
+                        peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING) && !peer.isDraining());
     }
 
     void broadcastStatus() {

@@ -18,6 +18,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,11 +75,12 @@ final class PrimaryRole {
 
     /** Returns a backup that has acknowledged {@code position}, and whose socket has accepted the whole journal. */
     @Nullable
-    Peer findCurrentBackup(long position) {
+    Peer findCurrentBackup(long position, Predicate<Peer> filter) {
         for (BackupStream stream : streams) {
             if (stream.storedPosition >= position
                     && stream.cursor.getPosition() == journal.getEndPosition()
-                    && !stream.connection.isWriteBlocked()) {
+                    && !stream.connection.isWriteBlocked()
+                    && filter.test(stream.peer)) {
                 return stream.peer;
             }
         }

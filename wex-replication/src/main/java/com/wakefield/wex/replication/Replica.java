@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.AppendDecoder;
+import com.wakefield.wex.protocol.codec.DrainNoticeDecoder;
+import com.wakefield.wex.protocol.codec.DrainNoticeEncoder;
 import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
 import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
 import com.wakefield.wex.protocol.codec.HaltDecoder;
@@ -226,12 +228,13 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
      */
     public void startDrain() {
         draining = true;
+        peerSet.broadcastStatus();
     }
 
     /** Returns whether a draining replica has nothing to wait for: a peer is the primary, or none can become it. */
     public boolean isDrained() {
         boolean hasLeft = servingRole == ReplicaRole.RECOVERING && peerSet.findPrimary() != null;
-        return hasLeft || !peerSet.hasRecoveredPeer();
+        return hasLeft || !peerSet.hasPossibleSuccessor();
     }
 
     @Override
@@ -243,7 +246,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         } else {
             backupRole.doWork();
         }
-        if (draining && state.isPrimary() && peerSet.hasRecoveredPeer()) {
+        if (draining && state.isPrimary() && peerSet.hasPossibleSuccessor()) {
             handover.start(nowNs);
         }
         workCount += handover.poll(nowNs);
@@ -345,6 +348,9 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                     .sentNs(loop.getNowNs())
                     .echoedNs(echoedNs)
                     .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
+            if (draining) {
+                connection.append(new DrainNoticeEncoder());
+            }
         }
 
         @Override
@@ -360,6 +366,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                     election.onVoteResponse(peer, frame.decode(new VoteResponseDecoder()));
                 case HandoverVoteDecoder.TEMPLATE_ID ->
                     election.onHandoverVote(frame.decode(new HandoverVoteDecoder()));
+                case DrainNoticeDecoder.TEMPLATE_ID -> peer.onDrainNotice();
                 case FollowRequestDecoder.TEMPLATE_ID ->
                     primaryRole.onFollowRequest(peer, frame.decode(new FollowRequestDecoder()));
                 case FollowResponseDecoder.TEMPLATE_ID ->

@@ -20,6 +20,7 @@ import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.RestartRequiredException;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
@@ -131,6 +132,7 @@ public final class NodeServer {
         OperationRegistry registry =
                 admin.attachLoop(loop, newVersion -> applyVersion(node, config.tradingDay(), newVersion));
         node.registerOperations(registry);
+        MaintenanceOperations.registerAll(registry, node);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         System.gc();
@@ -193,7 +195,8 @@ public final class NodeServer {
         try {
             LOG.error("{}{}", FATAL_ERROR_PREFIX, Objects.toString(failure.getMessage(), failure.toString()), failure);
         } finally {
-            Runtime.getRuntime().halt(1);
+            Runtime.getRuntime()
+                    .halt(failure instanceof RestartRequiredException ? MaintenanceOperations.RESTART_EXIT_STATUS : 1);
         }
     }
 }

@@ -49,7 +49,7 @@ public final class PidFile implements AutoCloseable {
      *
      * @throws IllegalStateException if another process owns it; the message starts with {@code resourceName}
      */
-    static PidFile acquire(Path file, String resourceName) throws IOException {
+    public static PidFile acquire(Path file, String resourceName) throws IOException {
         Files.createDirectories(file.getParent());
         FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
         try {

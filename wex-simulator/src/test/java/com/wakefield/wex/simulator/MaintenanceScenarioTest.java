@@ -9,10 +9,16 @@ import com.wakefield.wex.transport.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MaintenanceScenarioTest extends ScriptedScenario {
     private static final Duration ORDER_INTERVAL = Duration.ofNanos(100_000);
+
+    @BeforeEach
+    void waitUntilBackupsMayTakeOver() {
+        simulation.runFor(Duration.ofSeconds(1));
+    }
 
     @Test
     void shouldAcceptEveryOrderExactlyOnceThroughRepeatedHandovers() {
@@ -40,6 +46,22 @@ class MaintenanceScenarioTest extends ScriptedScenario {
         assertOrdersAreAcceptedDuring(() -> primary.runOnNode(Node::startHandover));
 
         assertThat(getReplicas(Node.Role.PRIMARY)).containsExactly(backups.get(1));
+    }
+
+    @Test
+    void shouldNotHandOverToADrainingBackup() {
+        backups.get(0).runOnNode(Node::startDrain);
+
+        assertOrdersAreAcceptedDuring(() -> primary.runOnNode(Node::startDrain));
+
+        assertThat(getReplicas(Node.Role.PRIMARY)).containsExactly(backups.get(1));
+        endDrains();
+    }
+
+    @Test
+    void shouldKeepTradingWhenEveryReplicaIsDraining() {
+        assertOrdersAreAcceptedDuring(() -> replicas.forEach(replica -> replica.runOnNode(Node::startDrain)));
+        endDrains();
     }
 
     @Test
@@ -72,6 +94,11 @@ class MaintenanceScenarioTest extends ScriptedScenario {
                             order -> assertThat(getReportTypes(trader, order)).containsOnlyOnce(ACCEPTED));
             exchange.waitUntilRecovered();
         }
+    }
+
+    /** Only a restart returns a drained node to service. */
+    private void endDrains() {
+        replicas.forEach(ClusterNode::crash);
     }
 
     private void assertOrdersAreAcceptedDuring(Runnable maintenance) {

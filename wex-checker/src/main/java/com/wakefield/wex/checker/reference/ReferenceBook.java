@@ -1,9 +1,9 @@
 package com.wakefield.wex.checker.reference;
 
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Liquidity;

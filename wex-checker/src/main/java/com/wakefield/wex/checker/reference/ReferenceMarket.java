@@ -1,11 +1,11 @@
 package com.wakefield.wex.checker.reference;
 
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
@@ -61,7 +61,8 @@ final class ReferenceMarket {
             case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
-            case RecoveryInputDecoder.TEMPLATE_ID -> onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
+            case RecoveryInputDecoder.TEMPLATE_ID ->
+                onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
             case ContinueInputDecoder.TEMPLATE_ID -> onContinue();
             case LinkProgressInputDecoder.TEMPLATE_ID, AuditInputDecoder.TEMPLATE_ID -> {}
             default -> throw input.createUnexpectedTypeException();
@@ -149,7 +150,9 @@ final class ReferenceMarket {
             ReferenceSession session = reporter.getSession(id);
             long survivingSequence = session.lastReportSequence;
             session.lastReportSequence = Recoveries.moveCounter(survivingSequence, recoveryNumber);
-            reporter.beginReport(ReportType.NOTICE, id, Symbols.ALL).reason(Reason.PARTITION_RECOVERED).previousOrderId(survivingSequence);
+            reporter.beginReport(ReportType.NOTICE, id, Symbols.ALL)
+                    .reason(Reason.PARTITION_RECOVERED)
+                    .previousOrderId(survivingSequence);
             reporter.sendReport();
         }
         cancelOpenOrders(session -> true, Reason.PARTITION_RECOVERED);

@@ -1,8 +1,8 @@
 package com.wakefield.wex.checker.reference;
 
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;

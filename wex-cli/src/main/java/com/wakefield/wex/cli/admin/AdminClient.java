@@ -56,6 +56,10 @@ public final class AdminClient implements AutoCloseable {
         return configClient.publishLocalFiles();
     }
 
+    public String getOperatorName() {
+        return operator.username();
+    }
+
     public Duration getTimeout() {
         return timeout;
     }

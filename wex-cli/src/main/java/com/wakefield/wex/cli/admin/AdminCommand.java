@@ -1,5 +1,9 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.maintenance.DrainCommand;
+import com.wakefield.wex.cli.maintenance.HandoverCommand;
+import com.wakefield.wex.cli.maintenance.RecoverPartitionCommand;
+import com.wakefield.wex.cli.maintenance.RestartCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -9,5 +13,9 @@ import picocli.CommandLine.Command;
         description = "Operates a running cluster. Every command is safe to repeat.",
         subcommands = {
             CommandLine.HelpCommand.class,
+            HandoverCommand.class,
+            DrainCommand.class,
+            RestartCommand.class,
+            RecoverPartitionCommand.class,
         })
 public final class AdminCommand {}

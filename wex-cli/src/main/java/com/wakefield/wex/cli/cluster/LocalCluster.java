@@ -41,9 +41,12 @@ public final class LocalCluster {
      * @throws IllegalStateException at the timeout, or if a node exits
      */
     public void startNodes(Duration timeout, Consumer<String> progress) throws InterruptedException {
-        // Starting is part of every poll, because a node killed a moment ago looks alive until the kernel has removed
-        // it.
-        pollStatuses(directory.getNodes(), timeout, progress, statuses -> {
+        startNodes(directory.getNodes(), timeout, progress);
+    }
+
+    void startNodes(List<NodeConfig> nodes, Duration timeout, Consumer<String> progress) throws InterruptedException {
+        // Starting is part of every poll: a node killed a moment ago looks alive until the kernel has removed it.
+        pollStatuses(nodes, timeout, progress, statuses -> {
             int startedCount = startMissingNodes(statuses);
             if (startedCount > 0) {
                 progress.accept(
@@ -110,7 +113,7 @@ public final class LocalCluster {
     /** Throws an IllegalStateException with the cause if a node has exited without {@link #killNodes}. */
     public synchronized void requireNoExit() {
         for (NodeProcess child : children.values()) {
-            if (!child.getProcess().isAlive()) {
+            if (!child.getProcess().isAlive() && !child.needsRestart()) {
                 throw new NodeExitException(child.describeExit());
             }
         }
@@ -128,6 +131,7 @@ public final class LocalCluster {
     }
 
     private synchronized int startMissingNodes(List<NodeStatus> statuses) {
+        children.values().removeIf(NodeProcess::needsRestart);
         int previousCount = children.size();
         for (NodeStatus status : statuses) {
             if (status.pid().isEmpty() && !children.containsKey(status.node())) {

@@ -11,7 +11,6 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -101,16 +100,26 @@ public final class NodeCommand implements Callable<Integer> {
         String[] options = {"--cluster-file=" + getClusterFilePath(), "--data-root=" + directory.getDataRoot()};
         LocalCluster cluster = new LocalCluster(directory, node -> NodeProcess.startAttached(directory, node, options));
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes, "shutdown"));
-        PrintWriter progress = spec.commandLine().getErr();
-        List<CompletableFuture<Void>> exits = new ArrayList<>();
-        for (NodeConfig node : nodes) {
-            NodeProcess child = cluster.startNode(node);
-            progress.println("started " + node.name() + ": pid "
-                    + child.getProcess().pid() + ", log " + directory.getLogFile(node));
-            exits.add(child.getProcess().onExit().thenRun(() -> progress.println(child.describeExit())));
-        }
+        List<CompletableFuture<Void>> exits = nodes.stream()
+                .map(node -> superviseNode(directory, cluster, node))
+                .toList();
         exits.forEach(CompletableFuture::join);
         return 1;
+    }
+
+    /** Starts {@code node}, and again whenever it asks for that. The future completes when it ends in any other way. */
+    private CompletableFuture<Void> superviseNode(ClusterDirectory directory, LocalCluster cluster, NodeConfig node) {
+        PrintWriter progress = spec.commandLine().getErr();
+        NodeProcess child = cluster.startNode(node);
+        progress.println(
+                "started " + node.name() + ": pid " + child.getProcess().pid() + ", log " + directory.getLogFile(node));
+        return child.getProcess().onExit().thenCompose(process -> {
+            if (child.needsRestart()) {
+                return superviseNode(directory, cluster, node);
+            }
+            progress.println(child.describeExit());
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     /** The parent holds the other end of stdin, which the kernel closes even if the parent gets SIGKILL. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.NodeServer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,11 +45,17 @@ public final class NodeProcess {
     static NodeProcess startDetached(ClusterDirectory directory, NodeConfig node) throws IOException {
         ProcessBuilder builder = Launcher.createProcessBuilder("node");
         builder.command().add(0, "setsid");
+        builder.environment().put(MaintenanceOperations.DETACHED_VARIABLE, "1");
         return new NodeProcess(directory, node, builder);
     }
 
     Process getProcess() {
         return process;
+    }
+
+    /** Returns whether the process has ended, and has asked to be started again. */
+    boolean needsRestart() {
+        return !process.isAlive() && process.exitValue() == MaintenanceOperations.RESTART_EXIT_STATUS;
     }
 
     /** Returns the exit status of the ended process, with the cause from its log. */

@@ -3,10 +3,12 @@ package com.wakefield.wex.cli.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.server.PidFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +20,15 @@ final class Processes {
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
 
     private Processes() {}
+
+    /** Returns the running processes that own one of {@code pidFiles}. */
+    static List<ProcessHandle> findOwners(List<Path> pidFiles) {
+        return pidFiles.stream()
+                .flatMapToLong(file -> PidFile.findOwner(file).stream())
+                .mapToObj(ProcessHandle::of)
+                .flatMap(Optional::stream)
+                .toList();
+    }
 
     /**
      * Sends SIGTERM, then SIGKILL to processes that are paused or outlast the timeout, and waits until all have ended.

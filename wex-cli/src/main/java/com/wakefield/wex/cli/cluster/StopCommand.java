@@ -1,9 +1,7 @@
 package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.server.PidFile;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,11 +19,7 @@ final class StopCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<ProcessHandle> processes = ClusterDirectory.listPidFiles(directoryOption.getPath()).stream()
-                .flatMapToLong(file -> PidFile.findOwner(file).stream())
-                .mapToObj(ProcessHandle::of)
-                .flatMap(Optional::stream)
-                .toList();
+        List<ProcessHandle> processes = Processes.findOwners(ClusterDirectory.listPidFiles(directoryOption.getPath()));
         Processes.terminateAll(processes);
         spec.commandLine().getErr().println("stopped " + processes.size() + " nodes");
         return 0;

@@ -68,6 +68,14 @@ public final class ItchFeed implements AutoCloseable {
         glimpseServer.setAccounts(accounts);
     }
 
+    /**
+     * Names the session after {@code recoveryNumber}, because a recovery reuses the sequence numbers of lost messages.
+     */
+    public void startSession(int recoveryNumber) {
+        itchServer.startSession(recoveryNumber);
+        glimpseServer.startSession(recoveryNumber);
+    }
+
     /** Stops listening for ITCH readers, and passes them to {@code drain}. */
     public void startDrain(ClientDrain drain) {
         itchServer.startDrain(drain);

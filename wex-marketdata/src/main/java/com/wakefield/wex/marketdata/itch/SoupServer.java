@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one SoupBinTCP session on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
 final class SoupServer implements Agent {
-    private final String sessionName;
 
+    private static final String SESSION_LETTERS = "PQRSTUVWXYZABCDEFGHIJKLMNO";
+
+    private final int tradingDay;
+    private final int partition;
     private final int maxReaderCount;
     private final CursorFactory cursorFactory;
     private final Network.Listener listener;
     private final List<SoupConnection> readers = new ArrayList<>();
     private final UnauthenticatedConnections<SoupConnection> unauthenticated =
             new UnauthenticatedConnections<>(SoupConnection::disconnect);
+    private int recoveryNumber;
 
     private List<Account> accounts;
 
@@ -47,7 +51,8 @@ final class SoupServer implements Agent {
             Service service,
             int maxReaderCount,
             CursorFactory cursorFactory) {
-        this.sessionName = String.format(Locale.ROOT, "%06dP%03d", cluster.tradingDay() % 1_000_000, node.partition());
+        this.tradingDay = cluster.tradingDay();
+        this.partition = node.partition();
         this.accounts = cluster.getAccounts(AccessProtocol.ITCH);
         this.maxReaderCount = maxReaderCount;
         this.cursorFactory = cursorFactory;
@@ -68,7 +73,13 @@ final class SoupServer implements Agent {
     }
 
     String getSessionName() {
-        return sessionName;
+        char letter = SESSION_LETTERS.charAt(recoveryNumber % SESSION_LETTERS.length());
+        return String.format(Locale.ROOT, "%06d%c%03d", tradingDay % 1_000_000, letter, partition);
+    }
+
+    void startSession(int recoveryNumber) {
+        this.recoveryNumber = recoveryNumber;
+        disconnectAll("the current session is " + getSessionName());
     }
 
     int getMaxReaderCount() {

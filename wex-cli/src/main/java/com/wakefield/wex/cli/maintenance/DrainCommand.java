@@ -1,0 +1,49 @@
+package com.wakefield.wex.cli.maintenance;
+
+import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.MaintenanceOperations;
+import com.wakefield.wex.server.MaintenanceOperations.NodeState;
+import com.wakefield.wex.transport.Node.Role;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code wex admin drain}. */
+@Command(
+        name = "drain",
+        description = {
+            "Moves the clients of the selected nodes, and any role as primary, to other nodes.",
+            "A drained node keeps running and refuses new clients. 'wex admin restart' returns it to service."
+        })
+public final class DrainCommand extends AdminSubcommand {
+    @Mixin
+    private NodeSelection selection;
+
+    @Override
+    protected void runCommand(AdminClient client) throws InterruptedException {
+        ClusterConfig config = client.getDirectory().loadConfig();
+        NodeControl control = new NodeControl(client);
+        List<NodeConfig> selected = selection.selectNodes(client.getDirectory().clusterFile());
+        for (NodeConfig node : selected) {
+            List<NodeConfig> remainingPeers = new ArrayList<>(NodeGroup.findPeers(config, node));
+            remainingPeers.removeAll(selected);
+            if (control.findNodes(remainingPeers, NodeState::ready).isEmpty()) {
+                throw new IllegalStateException(
+                        "cannot drain " + node.name() + ": no other node is ready to take over");
+            }
+        }
+        for (NodeConfig node : selected) {
+            control.callAll(List.of(node), MaintenanceOperations.DRAIN);
+            control.waitUntil(
+                    List.of(node),
+                    state -> state.drained() && state.role() != Role.PRIMARY,
+                    client.getTimeout(),
+                    "still draining");
+            printProgress(node.name() + " is drained");
+        }
+    }
+}

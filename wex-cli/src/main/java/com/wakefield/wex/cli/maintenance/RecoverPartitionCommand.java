@@ -1,0 +1,144 @@
+package com.wakefield.wex.cli.maintenance;
+
+import com.wakefield.wex.admin.SeenEntry;
+import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.cli.cluster.DetachedNodes;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.server.PidFile;
+import com.wakefield.wex.transport.Node.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code wex admin recover-partition}. */
+@Command(
+        name = "recover-partition",
+        description = {
+            "Shows what the journals of a halted partition hold, and with --confirm resumes from one of them.",
+            "Acknowledged orders and reported fills after the end of that journal are lost. Members get a notice, and"
+                    + " all their open orders in the partition are canceled. Run it on each host of the partition's"
+                    + " replicas, with the same --confirm."
+        })
+public final class RecoverPartitionCommand extends AdminSubcommand {
+    @Option(names = "--partition", required = true, paramLabel = "P", description = "The halted partition.")
+    private int partition;
+
+    @Option(
+            names = "--confirm",
+            paramLabel = "NUMBER:NODE:POSITION",
+            description = "Resumes from the journal of NODE. Without this option the command changes nothing.")
+    private @Nullable String confirmation;
+
+    @Option(names = "--data-root", paramLabel = "DIR", description = "As given to 'wex node'.")
+    private @Nullable Path dataRoot;
+
+    @Mixin
+    private StartTimeoutOption startTimeout;
+
+    @Override
+    protected void runCommand(AdminClient client) throws IOException, InterruptedException {
+        List<NodeConfig> replicas = findPartitionNodes(client.getDirectory(), NodeKind.REPLICA);
+        if (replicas.isEmpty()) {
+            throw new IllegalArgumentException("the cluster has no partition " + partition);
+        }
+        List<NodeConfig> primaries = new NodeControl(client).findNodes(replicas, state -> state.role() == Role.PRIMARY);
+        ReplicaDirectories directories = findLocalDirectories(client.getDirectory(), replicas);
+        RecoveryPlan plan = confirmation == null ? null : RecoveryPlan.parse(confirmation);
+        if (plan != null && directories.hasApplied(plan.recoveryNumber())) {
+            printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
+            startPartition(client, replicas);
+        } else if (!primaries.isEmpty()) {
+            throw new IllegalStateException(
+                    "partition " + partition + " is not halted: its primary is " + NodeControl.formatNames(primaries));
+        } else if (plan == null) {
+            printReport(client, directories);
+        } else if (replicas.stream().noneMatch(replica -> replica.name().equals(plan.sourceName()))) {
+            throw new IllegalArgumentException(plan.sourceName() + " is not a replica of partition " + partition);
+        } else {
+            applyPlan(client, directories, plan);
+            startPartition(client, replicas);
+        }
+    }
+
+    private List<NodeConfig> findPartitionNodes(ClusterDirectory directory, NodeKind kind) {
+        return directory.getNodes().stream()
+                .filter(node -> node.kind() == kind && (!kind.hasPartition() || node.partition() == partition))
+                .toList();
+    }
+
+    private ReplicaDirectories findLocalDirectories(ClusterDirectory directory, List<NodeConfig> replicas) {
+        Path root = dataRoot == null ? directory.getDataRoot() : dataRoot;
+        List<NodeConfig> localReplicas = replicas.stream()
+                .filter(replica -> replica.isOnLoopback() || Files.isDirectory(root.resolve(replica.name())))
+                .toList();
+        if (localReplicas.isEmpty()) {
+            throw new IllegalArgumentException(root + " has no data directory of " + NodeControl.formatNames(replicas)
+                    + "; run the command on their hosts, with the --data-root of 'wex node'");
+        }
+        return new ReplicaDirectories(root, localReplicas);
+    }
+
+    private void printReport(AdminClient client, ReplicaDirectories directories) {
+        List<NodeConfig> consumers = Stream.of(NodeKind.GATEWAY, NodeKind.PUBLISHER)
+                .flatMap(kind -> findPartitionNodes(client.getDirectory(), kind).stream())
+                .toList();
+        RecoveryReport report = new RecoveryReport(
+                directories.readJournals(),
+                client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)));
+        RecoveryPlan plan = report.proposePlan();
+        // The journals may have lost an earlier recovery, whose numbers members have seen.
+        while (directories.hasApplied(plan.recoveryNumber())) {
+            plan = new RecoveryPlan(plan.recoveryNumber() + 1, plan.sourceName(), plan.position());
+        }
+        report.print(getOutput(), plan);
+        getOutput()
+                .println("Nothing was changed. To accept that loss and cancel every open order of partition "
+                        + partition + ", repeat the command with --confirm " + plan);
+    }
+
+    private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
+        new DetachedNodes(client.getDirectory(), directories.replicas()).stopNodes();
+        List<PidFile> locks = new ArrayList<>();
+        try {
+            // The locks keep a supervisor from starting a replica meanwhile.
+            for (NodeConfig replica : directories.replicas()) {
+                locks.add(PidFile.acquire(client.getDirectory().getPidFile(replica), "node name " + replica.name()));
+            }
+            String commandText = "recover-partition --partition " + partition + " --confirm " + plan;
+            directories.applyPlan(
+                    plan,
+                    ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText));
+        } finally {
+            CloseHelper.closeAll(locks);
+        }
+        for (NodeConfig replica : directories.replicas()) {
+            printProgress("kept the old data in " + directories.getKeptDirectory(replica, plan.recoveryNumber()));
+        }
+    }
+
+    private void startPartition(AdminClient client, List<NodeConfig> replicas) throws InterruptedException {
+        if (!replicas.stream().allMatch(NodeConfig::isOnLoopback)) {
+            printProgress(
+                    "once each of their hosts has the same --confirm, start " + NodeControl.formatNames(replicas));
+            return;
+        }
+        for (NodeKind kind : List.of(NodeKind.REPLICA, NodeKind.PUBLISHER, NodeKind.GATEWAY)) {
+            new DetachedNodes(client.getDirectory(), findPartitionNodes(client.getDirectory(), kind))
+                    .startNodes(startTimeout.getTimeout());
+        }
+        printProgress("partition " + partition + " has resumed");
+    }
+}

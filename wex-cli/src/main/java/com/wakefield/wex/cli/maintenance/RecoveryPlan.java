@@ -1,0 +1,28 @@
+package com.wakefield.wex.cli.maintenance;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What an operator confirms: that a partition continues from one replica's journal. As text it is the same on every
+ * host, and it is valid only while that journal is unchanged.
+ *
+ * @param position the end of the source's intact entries
+ */
+record RecoveryPlan(int recoveryNumber, String sourceName, long position) {
+    private static final Pattern FORMAT = Pattern.compile("([1-9]\\d{0,3}):([^:]+):(\\d{1,18})");
+
+    static RecoveryPlan parse(String text) {
+        Matcher parts = FORMAT.matcher(text);
+        if (!parts.matches()) {
+            throw new IllegalArgumentException(
+                    "--confirm '" + text + "' is not NUMBER:NODE:POSITION; the command prints it without --confirm");
+        }
+        return new RecoveryPlan(Integer.parseInt(parts.group(1)), parts.group(2), Long.parseLong(parts.group(3)));
+    }
+
+    @Override
+    public String toString() {
+        return recoveryNumber + ":" + sourceName + ":" + position;
+    }
+}

@@ -1,0 +1,75 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MaintenanceIT extends SystemTestBase {
+    private static final int NODE_COUNT = 8;
+
+    @BeforeEach
+    void startCluster() {
+        runWex("cluster start --dir D --partitions 1 --gateways 2 --publishers 1 --relays 2 --fix-shards 0 --sessions 8"
+                + allocatePorts());
+    }
+
+    @Test
+    void shouldLoseNothingThroughAHandoverADrainAndARollingRestartUnderLoad() {
+        List<String> pids = findValues(node -> true, "pid");
+        List<String> primary = findValues(hasField("role", "primary"), "name");
+        WexProcess load = startLoad();
+
+        runWex("admin handover --dir D --partition 0");
+        assertThat(findValues(hasField("role", "primary"), "name")).hasSize(1).isNotEqualTo(primary);
+        runWex("admin drain --dir D gateway-0 relay-1-0");
+        startWex("admin drain --dir D gateway-1").expectFailure("no other node is ready to take over");
+        for (String kind : List.of("gateway", "relay", "replica")) {
+            runWex("admin restart --dir D --kind " + kind);
+        }
+
+        assertCleanHistory(load);
+        assertThat(findValues(hasField("kind", "publisher").negate(), "pid")).doesNotContainAnyElementsOf(pids);
+    }
+
+    @Test
+    void shouldRestartEveryNodeUnderASupervisorButNoReplicaWhosePeerIsDown() {
+        runWex("cluster stop --dir D");
+        WexProcess supervisor = startWex("node --dir D --host 127.0.0.1");
+        supervisor.waitWhileRunning(() -> findNodes(hasField("ready", true)).size() == NODE_COUNT);
+        List<String> pids = findValues(node -> true, "pid");
+
+        runWex("admin restart --dir D --parallel");
+
+        assertThat(findValues(node -> true, "pid"))
+                .doesNotContainAnyElementsOf(pids)
+                .hasSameElementsAs(supervisor
+                        .getHandle()
+                        .children()
+                        .map(child -> Long.toString(child.pid()))
+                        .toList());
+        killNodes(findNodes(hasField("name", "replica-0-0")));
+        startWex("admin restart --dir D --timeout 1 replica-0-1")
+                .expectFailure("replica-0-0", "a restart of replica-0-1 would stop trading");
+    }
+
+    private WexProcess startLoad() {
+        WexProcess load = startWex(
+                "load --dir D --output O --profile steady --rate 2000 --seconds 20 --subscribers 10 --no-warm-up");
+        load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
+        return load;
+    }
+
+    private void assertCleanHistory(WexProcess load) {
+        load.expectSuccess();
+        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+    }
+
+    private List<String> findValues(Predicate<JsonNode> filter, String key) {
+        return findNodes(filter).stream().map(node -> node.get(key).asText()).toList();
+    }
+}

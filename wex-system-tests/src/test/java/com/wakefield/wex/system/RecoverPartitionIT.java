@@ -1,0 +1,159 @@
+package com.wakefield.wex.system;
+
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RecoverPartitionIT extends SystemTestBase {
+    private static final String RECOVER = "admin recover-partition --dir D --partition 0";
+
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final List<String> reports = new ArrayList<>();
+    private final List<Long> exchangeOrderIds = new ArrayList<>();
+    private final List<Long> matchIds = new ArrayList<>();
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void shouldResumeWithANoticeAndNewIdsAfterEveryJournalHasLostAReportedFill() throws IOException {
+        runWex("cluster start --dir D --partitions 1 --gateways 1 --publishers 1 --relays 1 --fix-shards 0 --sessions 4"
+                + allocatePorts());
+        startWex(RECOVER).expectFailure("partition 0 is not halted");
+        WexProcess subscriber = startWex("book ACME --dir D");
+        TradingSession member = logIn();
+        buy(member, 1, "9.00", 1);
+        long survivingPosition = findJournalEnd();
+        buy(member, 2, "10.00", 2);
+        runWex("order enter --dir D --session 2 sell 100 ACME 10.00");
+        waitForReportCount(3);
+
+        truncateAllJournals(survivingPosition);
+        startWex("cluster start --dir D").expectFailure("the replica set is halted");
+        String confirmation = "1:replica-0-0:" + survivingPosition;
+        assertThat(runWex(RECOVER))
+                .contains("halted: the primary", "gateway-0 has seen position", "--confirm " + confirmation)
+                .contains("Missing from replica-0-0: positions " + survivingPosition + " to ");
+        startWex(RECOVER + " --confirm 1:replica-0-0:1").expectFailure("does not match the journal");
+        runWex(RECOVER + " --confirm " + confirmation);
+
+        waitForReportCount(6);
+        buy(member, 3, "11.00", 7);
+        subscriber.waitWhileRunning(() -> subscriber.readOutput().contains("11.00"));
+        runWex("order enter --dir D --session 2 sell 100 ACME 11.00");
+        waitForReportCount(8);
+        assertThat(reports)
+                .containsExactly(
+                        "1 ACCEPTED 1",
+                        "2 ACCEPTED 2",
+                        "3 FILLED 2",
+                        "100000000002 NOTICE after 1",
+                        "100000000003 CANCELED 1",
+                        "100000000004 MASS_CANCELED 0",
+                        "100000000005 ACCEPTED 3",
+                        "100000000006 FILLED 3");
+        assertThat(exchangeOrderIds).hasSize(3).doesNotHaveDuplicates();
+        assertThat(matchIds).hasSize(2).doesNotHaveDuplicates();
+        assertPartitionIsInService(confirmation);
+    }
+
+    private void assertPartitionIsInService(String confirmation) {
+        assertThat(startWex(RECOVER + " --confirm " + confirmation)
+                        .expectSuccess()
+                        .readErrors())
+                .contains("has already been applied");
+        assertThat(workingDirectory.resolve("D/data/replica-0-1.before-recovery-1/epoch"))
+                .exists();
+        assertThat(runWex("journal dump --dir D --name replica-0-2")).contains("--confirm " + confirmation);
+        assertThat(runWex("order reports --dir D --session drop-copy-1").lines().map(line -> line.split(" ")[0]))
+                .containsSubsequence("accepted", "notice", "canceled", "mass-canceled", "accepted", "filled")
+                .containsOnlyOnce("filled");
+        loop.close();
+        runWex("load --dir D --output O --profile steady --rate 2000 --seconds 2 --subscribers 5 --no-warm-up");
+        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+    }
+
+    private TradingSession logIn() {
+        ClusterConfig config = ClusterDirectory.load(workingDirectory.resolve("D"));
+        SessionOptions options = new SessionOptions(
+                List.of(config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER)),
+                config.getAccounts(AccessProtocol.NATIVE).get(0).credentials(),
+                config.tradingDay());
+        return new TradingSession(loop, options, this::recordReport);
+    }
+
+    private void recordReport(ReportDecoder report) {
+        ReportType type = report.reportType();
+        reports.add(report.reportSequence() + " " + type + " "
+                + (type == ReportType.NOTICE ? "after " + report.previousOrderId() : report.orderId()));
+        if (type == ReportType.ACCEPTED) {
+            exchangeOrderIds.add(report.exchangeOrderId());
+        } else if (type == ReportType.FILLED) {
+            matchIds.add(report.matchId());
+        }
+    }
+
+    private void buy(TradingSession member, long orderId, String price, int expectedReportCount) {
+        runLoopUntil(member::isLoggedIn);
+        member.enter(orderId, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse(price), TimeInForce.DAY);
+        waitForReportCount(expectedReportCount);
+    }
+
+    private void waitForReportCount(int expectedCount) {
+        runLoopUntil(() -> reports.size() >= expectedCount);
+    }
+
+    private void runLoopUntil(BooleanSupplier condition) {
+        WexProcess.waitUntil("progress of the member after " + reports, () -> {
+            loop.runOnce(0);
+            return condition.getAsBoolean();
+        });
+    }
+
+    private long findJournalEnd() {
+        Matcher end =
+                Pattern.compile("journal: .* ending at position (\\d+)").matcher(runWex("journal verify --dir D"));
+        assertThat(end.find()).isTrue();
+        return Long.parseLong(end.group(1));
+    }
+
+    /** Has the effect of a power cut to all three replicas before they have synced past {@code position}. */
+    private void truncateAllJournals(long position) throws IOException {
+        killNodes(findNodes(hasField("kind", "replica")));
+        for (int index = 0; index < 3; index++) {
+            Path segment = workingDirectory.resolve("D/data/replica-0-" + index + "/journal-0000000000000000.log");
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.truncate(position);
+            }
+            Files.delete(segment.resolveSibling("synced-end"));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package com.wakefield.wex.transport;
+
+/** A node cannot continue with the state that it has in memory, but a new process can continue without an operator. */
+public final class RestartRequiredException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public RestartRequiredException(String message) {
+        super(message);
+    }
+}
