@@ -34,7 +34,7 @@ public final class HostsFile {
     }
 
     /** Returns {@code text} in lower case, so that equal hosts are equal strings. */
-    static String parseHost(String text) {
+    public static String parseHost(String text) {
         if (!text.matches("\\w[\\w.-]*|(\\p{XDigit}*:){2,7}\\p{XDigit}*")) {
             throw new IllegalArgumentException(
                     "host '" + text + "' must be one host name or IP address, without a port");

@@ -1,9 +1,9 @@
 package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.admin.ManagedNode;
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.SeenEntry;
+import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;

@@ -1,6 +1,7 @@
 package com.wakefield.wex.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
@@ -18,6 +19,7 @@ import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EndpointRedirects;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.RestartRequiredException;
@@ -25,6 +27,7 @@ import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -130,7 +133,7 @@ public final class NodeServer {
         }
         ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config, nodeConfig);
         OperationRegistry registry =
-                admin.attachLoop(loop, newVersion -> applyVersion(node, config.tradingDay(), newVersion));
+                admin.attachLoop(loop, newVersion -> applyVersion(loop, node, config.tradingDay(), newVersion));
         node.registerOperations(registry);
         MaintenanceOperations.registerAll(registry, node);
         monitor.startSampling(node);
@@ -150,13 +153,28 @@ public final class NodeServer {
         affinity.restoreProcess();
     }
 
-    private void applyVersion(ManagedNode node, int tradingDay, ConfigVersion newVersion) {
+    private void applyVersion(EventLoop loop, ManagedNode node, int tradingDay, ConfigVersion newVersion) {
         ConfigVersion oldVersion = version;
         version = newVersion;
         hasDayEnded =
                 newVersion.config().tradingDay() != tradingDay || findOwnNode().isEmpty();
         if (!hasDayEnded && newVersion.getRevision() != oldVersion.getRevision()) {
+            redirectMovedNodes(loop.getRedirects(), oldVersion.config(), newVersion.config());
             node.onConfigChange(newVersion.config());
+        }
+    }
+
+    private static void redirectMovedNodes(
+            EndpointRedirects redirects, ClusterConfig oldConfig, ClusterConfig newConfig) {
+        Map<String, NodeConfig> oldNodes = oldConfig.nodes().stream().collect(toMap(NodeConfig::name, node -> node));
+        for (NodeConfig node : newConfig.nodes()) {
+            NodeConfig oldNode = oldNodes.getOrDefault(node.name(), node);
+            if (!oldNode.host().equals(node.host())) {
+                node.ports()
+                        .keySet()
+                        .forEach(service ->
+                                redirects.moveEndpoint(oldNode.getEndpoint(service), node.getEndpoint(service)));
+            }
         }
     }
 

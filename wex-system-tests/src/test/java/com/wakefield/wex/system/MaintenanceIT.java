@@ -1,5 +1,7 @@
 package com.wakefield.wex.system;
 
+import org.agrona.IoUtil;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,6 +36,28 @@ class MaintenanceIT extends SystemTestBase {
 
         assertCleanHistory(load);
         assertThat(findValues(hasField("kind", "publisher").negate(), "pid")).doesNotContainAnyElementsOf(pids);
+    }
+
+    @Test
+    void shouldTradeThroughAddedNodesAndThroughReplicasAtNewAddresses() {
+        WexProcess load = startLoad();
+        startWex("admin replace --dir D replica-0-0 --new-host 127.0.0.2").expectFailure("stop replica-0-0 first");
+
+        for (int index = 0; index < 3; index++) {
+            List<JsonNode> replica = findNodes(hasField("name", "replica-0-" + index));
+            killNodes(replica);
+            IoUtil.delete(new File(replica.get(0).get("data_dir").asText()), false);
+            runWex("admin replace --dir D replica-0-" + index + " --new-host 127.0.0." + (2 + index));
+        }
+        assertCleanHistory(load);
+        List<JsonNode> oldNodes = findNodes(hasField("kind", "gateway").or(hasField("kind", "relay")));
+        runWex("admin add-node --dir D gateway-2 --kind gateway --host 127.0.0.5" + allocatePorts());
+        runWex("admin add-node --dir D relay-1-2 --kind relay --host 127.0.0.5" + allocatePorts());
+        killNodes(oldNodes);
+
+        assertThat(runWex("order enter --dir D --session 8 buy 100 ACME 0.01")).startsWith("accepted");
+        WexProcess subscriber = startWex("book ACME --dir D");
+        subscriber.waitWhileRunning(() -> subscriber.readOutput().contains("ACME"));
     }
 
     @Test

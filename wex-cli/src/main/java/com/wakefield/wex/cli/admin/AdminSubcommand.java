@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.cli.cluster.DirectoryOption;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
@@ -51,6 +52,11 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     /** Does the command's work, or throws an exception whose message names the cause. */
     protected abstract void runCommand(AdminClient client) throws IOException, InterruptedException;
+
+    /** Returns the cluster directory as it is on this host, for a command that must work while no replica answers. */
+    protected final ClusterDirectory openLocalDirectory() {
+        return directoryOption.openDirectory();
+    }
 
     protected final PrintWriter getOutput() {
         return spec.commandLine().getOut();

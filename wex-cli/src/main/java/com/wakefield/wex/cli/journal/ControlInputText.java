@@ -16,7 +16,7 @@ import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
-import com.wakefield.wex.protocol.codec.RecoveryNoticeInputDecoder;
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
@@ -102,7 +102,8 @@ record ControlInputText(int session, long symbol, String text) {
                 yield "audit command_id=" + audit.commandId() + " operator=" + audit.operatorName() + " command="
                         + input.getPayloadText(audit);
             }
-            case RecoveryNoticeInputDecoder.TEMPLATE_ID -> "recovery-notice";
+            case RecoveryInputDecoder.TEMPLATE_ID ->
+                "recovery number=" + input.decode(new RecoveryInputDecoder()).recoveryNumber();
             case ContinueInputDecoder.TEMPLATE_ID -> "continue-mass-cancel";
             default -> "unknown type=" + input.getType() + " length=" + input.getLength();
         };

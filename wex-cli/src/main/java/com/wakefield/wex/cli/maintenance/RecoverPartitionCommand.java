@@ -4,7 +4,6 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
-import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.ControlInputs;
@@ -50,16 +49,16 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
 
     @Override
     protected void runCommand(AdminClient client) throws IOException, InterruptedException {
-        List<NodeConfig> replicas = findPartitionNodes(client.getDirectory(), NodeKind.REPLICA);
+        List<NodeConfig> replicas = findPartitionNodes(NodeKind.REPLICA);
         if (replicas.isEmpty()) {
             throw new IllegalArgumentException("the cluster has no partition " + partition);
         }
         List<NodeConfig> primaries = new NodeControl(client).findNodes(replicas, state -> state.role() == Role.PRIMARY);
-        ReplicaDirectories directories = findLocalDirectories(client.getDirectory(), replicas);
+        ReplicaDirectories directories = findLocalDirectories(replicas);
         RecoveryPlan plan = confirmation == null ? null : RecoveryPlan.parse(confirmation);
         if (plan != null && directories.hasApplied(plan.recoveryNumber())) {
             printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
-            startPartition(client, replicas);
+            startPartition(replicas);
         } else if (!primaries.isEmpty()) {
             throw new IllegalStateException(
                     "partition " + partition + " is not halted: its primary is " + NodeControl.formatNames(primaries));
@@ -69,18 +68,18 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             throw new IllegalArgumentException(plan.sourceName() + " is not a replica of partition " + partition);
         } else {
             applyPlan(client, directories, plan);
-            startPartition(client, replicas);
+            startPartition(replicas);
         }
     }
 
-    private List<NodeConfig> findPartitionNodes(ClusterDirectory directory, NodeKind kind) {
-        return directory.getNodes().stream()
+    private List<NodeConfig> findPartitionNodes(NodeKind kind) {
+        return openLocalDirectory().getNodes().stream()
                 .filter(node -> node.kind() == kind && (!kind.hasPartition() || node.partition() == partition))
                 .toList();
     }
 
-    private ReplicaDirectories findLocalDirectories(ClusterDirectory directory, List<NodeConfig> replicas) {
-        Path root = dataRoot == null ? directory.getDataRoot() : dataRoot;
+    private ReplicaDirectories findLocalDirectories(List<NodeConfig> replicas) {
+        Path root = dataRoot == null ? openLocalDirectory().getDataRoot() : dataRoot;
         List<NodeConfig> localReplicas = replicas.stream()
                 .filter(replica -> replica.isOnLoopback() || Files.isDirectory(root.resolve(replica.name())))
                 .toList();
@@ -93,7 +92,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
 
     private void printReport(AdminClient client, ReplicaDirectories directories) {
         List<NodeConfig> consumers = Stream.of(NodeKind.GATEWAY, NodeKind.PUBLISHER)
-                .flatMap(kind -> findPartitionNodes(client.getDirectory(), kind).stream())
+                .flatMap(kind -> findPartitionNodes(kind).stream())
                 .toList();
         RecoveryReport report = new RecoveryReport(
                 directories.readJournals(),
@@ -110,12 +109,12 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
     }
 
     private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
-        new DetachedNodes(client.getDirectory(), directories.replicas()).stopNodes();
+        new DetachedNodes(openLocalDirectory(), directories.replicas()).stopNodes();
         List<PidFile> locks = new ArrayList<>();
         try {
             // The locks keep a supervisor from starting a replica meanwhile.
             for (NodeConfig replica : directories.replicas()) {
-                locks.add(PidFile.acquire(client.getDirectory().getPidFile(replica), "node name " + replica.name()));
+                locks.add(PidFile.acquire(openLocalDirectory().getPidFile(replica), "node name " + replica.name()));
             }
             String commandText = "recover-partition --partition " + partition + " --confirm " + plan;
             directories.applyPlan(
@@ -129,15 +128,14 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         }
     }
 
-    private void startPartition(AdminClient client, List<NodeConfig> replicas) throws InterruptedException {
+    private void startPartition(List<NodeConfig> replicas) throws InterruptedException {
         if (!replicas.stream().allMatch(NodeConfig::isOnLoopback)) {
             printProgress(
                     "once each of their hosts has the same --confirm, start " + NodeControl.formatNames(replicas));
             return;
         }
         for (NodeKind kind : List.of(NodeKind.REPLICA, NodeKind.PUBLISHER, NodeKind.GATEWAY)) {
-            new DetachedNodes(client.getDirectory(), findPartitionNodes(client.getDirectory(), kind))
-                    .startNodes(startTimeout.getTimeout());
+            new DetachedNodes(openLocalDirectory(), findPartitionNodes(kind)).startNodes(startTimeout.getTimeout());
         }
         printProgress("partition " + partition + " has resumed");
     }
