@@ -64,6 +64,7 @@
           <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
+            <org.slf4j.simpleLogger.log.quickfix>error</org.slf4j.simpleLogger.log.quickfix>
             <wex.launcher>${project.basedir}/../wex-cli/target/dist/bin/wex</wex.launcher>
           </systemPropertyVariables>
         </configuration>

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;
@@ -163,6 +164,18 @@ final class TestExchange implements AutoCloseable {
 
     void waitUntil(BooleanSupplier condition) {
         simulation.runUntil(condition, Duration.ofSeconds(60));
+    }
+
+    /** Like {@link #waitUntil}, for a condition that is too costly to check after every event. */
+    void waitUntilPolled(BooleanSupplier condition) {
+        for (int pollCount = 0; !condition.getAsBoolean(); pollCount++) {
+            assertThat(pollCount).as("polls at intervals of 100 ms").isLessThan(600);
+            runForMs(100);
+        }
+    }
+
+    <T> T pickRandom(List<T> choices) {
+        return choices.get(simulation.getRandom().nextInt(choices.size()));
     }
 
     void runForMs(long durationMs) {
