@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class FixGatewayNode implements ManagedNode {
     /** The ClOrdIDs that one session may use in a trading day. */
     public static final int MAX_CL_ORD_ID_COUNT = 20_000_000;
+
+    /** An election disconnects every member, and FIX engines take seconds to reconnect. A crash is noticed at once. */
+    private static final long PAUSE_TOLERANCE_NS = SECONDS.toNanos(2);
 
     private final EventLoop loop;
     private final FixState.Day day;
@@ -118,7 +123,8 @@ public final class FixGatewayNode implements ManagedNode {
                 config.clusterSecret(),
                 config.settings().syncBeforeAck(),
                 config.settings().snapshotIntervalBytes(),
-                logSizes);
+                logSizes,
+                PAUSE_TOLERANCE_NS);
     }
 
     private int doWork(long nowNs) {

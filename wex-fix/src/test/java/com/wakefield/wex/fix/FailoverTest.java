@@ -7,6 +7,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,7 @@ class FailoverTest {
 
         exchange.getProcess(primary).pause();
         member.getConnection().close();
-        exchange.runForMs(500);
+        exchange.runForMs(2_500);
         member.connect(exchange.getFixGateways(Node.Role.BACKUP).get(0));
         member.sendLogon("789=3");
 
@@ -136,6 +137,38 @@ class FailoverTest {
         exchange.runForMs(7_000);
 
         assertThat(reasons).contains(Reason.DISCONNECTED);
+    }
+
+    @Test
+    void shouldKeepSessionsThroughAShortPauseOfThePrimary() {
+        TestInitiator member = exchange.logOn("fix-1");
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+
+        primary.pause();
+        exchange.runForMs(1_000);
+        primary.resume();
+
+        member.enterOrder("11=A");
+    }
+
+    @Test
+    void shouldSendNothingUnsavedAndRefuseOrdersButNotCancelsWhileBothBackupsArePaused() {
+        TestInitiator member = exchange.logOn("fix-1");
+        List<SimulatedProcess> backups = exchange.getFixGateways(Node.Role.BACKUP).stream()
+                .map(exchange::getProcess)
+                .toList();
+        backups.forEach(SimulatedProcess::pause);
+
+        member.sendOrder("11=A");
+        exchange.runForMs(300);
+        member.sendOrder("11=B");
+        member.send("35=F|11=C|41=A");
+
+        member.expectSilence();
+        backups.forEach(SimulatedProcess::resume);
+        member.expectMessage("150=8|11=B|5002=100");
+        member.expectMessage("150=0|11=A");
+        member.expectMessage("150=4|11=C");
     }
 
     @Test

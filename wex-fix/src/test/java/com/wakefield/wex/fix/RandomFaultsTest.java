@@ -1,18 +1,20 @@
 package com.wakefield.wex.fix;
 
-import com.wakefield.wex.config.ClusterConfig;
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.junit.jupiter.params.provider.MethodSource;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import org.junit.jupiter.params.ParameterizedTest;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Trades through random faults. {@code -Dwex.fix.firstSeed} and {@code -Dwex.fix.seedCount} choose the runs. */
 class RandomFaultsTest {
     private static final int ROUND_COUNT = 8;
@@ -57,7 +59,9 @@ class RandomFaultsTest {
         List<NodeConfig> candidates = List.of(
                 exchange.pickRandom(config.getNodes(NodeKind.REPLICA)),
                 exchange.pickRandom(config.getNodes(NodeKind.GATEWAY)),
-                simulation.getRandom().nextBoolean() ? exchange.getFixPrimary() : exchange.pickRandom(config.getFixGateways(0)));
+                simulation.getRandom().nextBoolean()
+                        ? exchange.getFixPrimary()
+                        : exchange.pickRandom(config.getFixGateways(0)));
         trade(exchange, traders, SECONDS.toNanos(1));
         for (NodeConfig node : candidates) {
             if (simulation.getRandom().nextDouble() < (node.kind() == NodeKind.FIX_GATEWAY ? 0.8 : 0.4)) {
@@ -65,7 +69,7 @@ class RandomFaultsTest {
                 injectFault(exchange, node, exchange.pickRandom(List.of(Fault.values())));
             }
         }
-        trade(exchange, traders, simulation.drawLogUniform(MILLISECONDS.toNanos(5), SECONDS.toNanos(4)));
+        trade(exchange, traders, simulation.drawLogUniform(MILLISECONDS.toNanos(5), SECONDS.toNanos(12)));
         simulation.getNetwork().heal();
         for (NodeConfig node : candidates) {
             if (!exchange.getProcess(node).isAlive()) {
@@ -98,8 +102,10 @@ class RandomFaultsTest {
             }
             case POWER_LOSS -> process.getHost().losePower();
             case PAUSE -> process.pause();
-            case ISOLATION -> exchange.getConfig().getNodes(node.kind()).forEach(peer -> network.partition(node.host(), peer.host()));
-            case BLOCKED_LINK -> network.getLink(node.host(), exchange.pickRandom(nodes).host()).setBlocked(true);
+            case ISOLATION ->
+                exchange.getConfig().getNodes(node.kind()).forEach(peer -> network.partition(node.host(), peer.host()));
+            case BLOCKED_LINK ->
+                network.getLink(node.host(), exchange.pickRandom(nodes).host()).setBlocked(true);
             case CONNECTION_RESET -> process.resetConnections(0.5);
             case HANDOVER -> process.execute(exchange.getNode(node)::startHandover);
         }

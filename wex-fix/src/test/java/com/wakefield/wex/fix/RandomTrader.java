@@ -1,18 +1,20 @@
 package com.wakefield.wex.fix;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.message.WexTags;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import com.wakefield.wex.fix.message.WexTags;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A member that sends random requests, and checks what it gets against its native drop copy. */
 final class RandomTrader {
     private final TestExchange exchange;
@@ -30,7 +32,9 @@ final class RandomTrader {
         this.dropCopy = new RecoveringInitiator(exchange, "fix-drop-copy-" + memberNumber);
         exchange.logInNatively(exchange.getAccount("drop-copy-" + memberNumber).credentials(), report -> {
             if (report.symbolSequence() != 0) {
-                trueEventsByExecId.put(report.session() + "-" + report.partition() + "-" + report.reportSequence(), report.symbolSequence() + " " + report.leavesQuantity());
+                trueEventsByExecId.put(
+                        report.session() + "-" + report.partition() + "-" + report.reportSequence(),
+                        report.symbolSequence() + " " + report.leavesQuantity());
             }
         });
     }
@@ -48,7 +52,8 @@ final class RandomTrader {
             case 3, 4, 5, 6 -> pickRecent(orders).replace("|11=", "|41=") + "|35=F" + clOrdId;
             case 7, 8, 9 -> pickRecent(orders).replace("|11=", "|41=") + "|35=G" + clOrdId + terms;
             default -> {
-                orders.add("35=D|40=2|55=" + (random.nextBoolean() ? "ACME" : "ZETA") + "|54=" + random.nextInt(1, 3) + clOrdId + terms);
+                orders.add("35=D|40=2|55=" + (random.nextBoolean() ? "ACME" : "ZETA") + "|54=" + random.nextInt(1, 3)
+                        + clOrdId + terms);
                 yield orders.get(orders.size() - 1);
             }
         };
@@ -61,20 +66,31 @@ final class RandomTrader {
     }
 
     boolean hasAllEvents() {
-        return Stream.of(session, dropCopy).allMatch(receiver -> listEvents(receiver).size() >= trueEventsByExecId.size());
+        return Stream.of(session, dropCopy)
+                .allMatch(receiver -> listEvents(receiver).size() >= trueEventsByExecId.size());
     }
 
     void verifyHistory() {
         for (RecoveringInitiator receiver : List.of(session, dropCopy)) {
             List<Map<Integer, String>> events = listEvents(receiver);
             assertThat(sortByPartition(events.stream().map(event -> event.get(FIX44Tags.ExecID))))
-                    .isNotEmpty().isEqualTo(sortByPartition(trueEventsByExecId.keySet().stream()));
-            assertThat(events).allMatch(event -> (event.get(WexTags.SYMBOL_SEQUENCE) + " " + event.get(FIX44Tags.LeavesQty)).equals(trueEventsByExecId.get(event.get(FIX44Tags.ExecID))));
+                    .isNotEmpty()
+                    .isEqualTo(sortByPartition(trueEventsByExecId.keySet().stream()));
+            assertThat(events)
+                    .allMatch(event -> (event.get(WexTags.SYMBOL_SEQUENCE) + " " + event.get(FIX44Tags.LeavesQty))
+                            .equals(trueEventsByExecId.get(event.get(FIX44Tags.ExecID))));
         }
         assertThat(listAnswers().stream().map(RandomTrader::getClOrdId).sorted().toList())
                 .as("one answer for each request")
-                .isEqualTo(requests.stream().map(FixText::parseFields).map(RandomTrader::getClOrdId).sorted().toList());
-        assertThat(listAnswers()).filteredOn(answer -> !hasReason(answer, FixReason.DUPLICATE_CL_ORD_ID)).map(RandomTrader::getClOrdId).doesNotHaveDuplicates();
+                .isEqualTo(requests.stream()
+                        .map(FixText::parseFields)
+                        .map(RandomTrader::getClOrdId)
+                        .sorted()
+                        .toList());
+        assertThat(listAnswers())
+                .filteredOn(answer -> !hasReason(answer, FixReason.DUPLICATE_CL_ORD_ID))
+                .map(RandomTrader::getClOrdId)
+                .doesNotHaveDuplicates();
         verifyCancels();
     }
 
@@ -87,14 +103,17 @@ final class RandomTrader {
                 firstClOrdIdsByOpenOrderId.remove(event.get(FIX44Tags.OrderID));
             }
         }
-        assertThat(requests).filteredOn(request -> request.contains("35=F"))
-                .noneMatch(cancel -> firstClOrdIdsByOpenOrderId.containsValue(FixText.parseFields(cancel).get(FIX44Tags.OrigClOrdID)));
+        assertThat(requests)
+                .filteredOn(request -> request.contains("35=F"))
+                .noneMatch(cancel -> firstClOrdIdsByOpenOrderId.containsValue(
+                        FixText.parseFields(cancel).get(FIX44Tags.OrigClOrdID)));
     }
 
     /** Leaves out the unsolicited reports: fills, and the orders of a mass cancel. */
     private List<Map<Integer, String>> listAnswers() {
         return session.getDeliveredMessages().stream()
-                .filter(message -> message.containsKey(FIX44Tags.OrigClOrdID) || !Set.of("F", "4").contains(message.getOrDefault(FIX44Tags.ExecType, "")))
+                .filter(message -> message.containsKey(FIX44Tags.OrigClOrdID)
+                        || !Set.of("F", "4").contains(message.getOrDefault(FIX44Tags.ExecType, "")))
                 .toList();
     }
 
@@ -103,11 +122,14 @@ final class RandomTrader {
     }
 
     private static List<Map<Integer, String>> listEvents(RecoveringInitiator receiver) {
-        return receiver.getDeliveredMessages().stream().filter(message -> message.containsKey(WexTags.SYMBOL_SEQUENCE)).toList();
+        return receiver.getDeliveredMessages().stream()
+                .filter(message -> message.containsKey(WexTags.SYMBOL_SEQUENCE))
+                .toList();
     }
 
     private static List<String> sortByPartition(Stream<String> execIds) {
-        return execIds.sorted(Comparator.comparing(execId -> execId.substring(0, execId.lastIndexOf('-')))).toList();
+        return execIds.sorted(Comparator.comparing(execId -> execId.substring(0, execId.lastIndexOf('-'))))
+                .toList();
     }
 
     private static String getClOrdId(Map<Integer, String> message) {

@@ -1,19 +1,26 @@
 package com.wakefield.wex.fix;
 
-import java.util.ArrayList;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.LongStream;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Map;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
+
 /** An initiator that behaves like a real engine: it reconnects, requests its gaps and resends on request. */
 final class RecoveringInitiator extends TestInitiator {
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(4);
-    private static final Set<Integer> TRANSMISSION_TAGS = Set.of(FIX44Tags.BodyLength, FIX44Tags.CheckSum, FIX44Tags.SendingTime, FIX44Tags.PossDupFlag, FIX44Tags.OrigSendingTime);
+    private static final Set<Integer> TRANSMISSION_TAGS = Set.of(
+            FIX44Tags.BodyLength,
+            FIX44Tags.CheckSum,
+            FIX44Tags.SendingTime,
+            FIX44Tags.PossDupFlag,
+            FIX44Tags.OrigSendingTime);
 
     private final Map<Long, String> requestsBySeqNum = new HashMap<>();
     private final Map<Long, Map<Integer, String>> receivedBySeqNum = new HashMap<>();
@@ -60,11 +67,15 @@ final class RecoveringInitiator extends TestInitiator {
                 assertThat(message.get(FIX44Tags.Text)).containsAnyOf("another connection", "no reply");
                 return;
             }
-            case "4" -> LongStream.range(seqNum, Long.parseLong(message.get(FIX44Tags.NewSeqNo))).forEach(filled -> recordMessage(filled, Map.of()));
+            case "4" ->
+                LongStream.range(seqNum, Long.parseLong(message.get(FIX44Tags.NewSeqNo)))
+                        .forEach(filled -> recordMessage(filled, Map.of()));
             case "A" -> onLogon(seqNum);
             case "1" -> send("35=0|112=" + message.get(FIX44Tags.TestReqID));
-            case "2" -> LongStream.range(Long.parseLong(message.get(FIX44Tags.BeginSeqNo)), nextSeqNum)
-                    .forEach(sent -> resend(sent, requestsBySeqNum.getOrDefault(sent, "35=4|123=Y|36=" + (sent + 1))));
+            case "2" ->
+                LongStream.range(Long.parseLong(message.get(FIX44Tags.BeginSeqNo)), nextSeqNum)
+                        .forEach(sent ->
+                                resend(sent, requestsBySeqNum.getOrDefault(sent, "35=4|123=Y|36=" + (sent + 1))));
             default -> message.keySet().removeAll(TRANSMISSION_TAGS);
         }
         recordMessage(seqNum, message.containsKey(FIX44Tags.ClOrdID) ? message : Map.of());
@@ -80,7 +91,9 @@ final class RecoveringInitiator extends TestInitiator {
 
     /** {@code content} is empty for a session message. */
     private void recordMessage(long seqNum, Map<Integer, String> content) {
-        assertThat(receivedBySeqNum.computeIfAbsent(seqNum, key -> content)).as("message %d", seqNum).isEqualTo(content);
+        assertThat(receivedBySeqNum.computeIfAbsent(seqNum, key -> content))
+                .as("message %d", seqNum)
+                .isEqualTo(content);
         while (receivedBySeqNum.containsKey(expectedSeqNum)) {
             Map<Integer, String> next = receivedBySeqNum.get(expectedSeqNum++);
             if (!next.isEmpty()) {

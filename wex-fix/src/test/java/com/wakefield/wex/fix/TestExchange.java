@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;

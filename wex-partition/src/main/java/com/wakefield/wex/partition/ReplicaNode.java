@@ -94,7 +94,8 @@ public final class ReplicaNode implements ManagedNode {
                 config.clusterSecret(),
                 config.settings().syncBeforeAck(),
                 config.settings().snapshotIntervalBytes(),
-                logSizes);
+                logSizes,
+                0);
     }
 
     private int doWork(long nowNs) {

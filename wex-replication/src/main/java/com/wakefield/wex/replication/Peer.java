@@ -24,6 +24,7 @@ final class Peer {
     record Status(long epoch, ReplicaRole role, JournalEnd journalEnd, JournalEnd syncedEnd) {}
 
     private final int index;
+    private final ReplicaOptions options;
     private @Nullable Connection connection;
     private @Nullable Status status;
     private long remoteSentNs;
@@ -32,8 +33,9 @@ final class Peer {
     private long connectedNs;
     private boolean draining;
 
-    Peer(int index) {
+    Peer(int index, ReplicaOptions options) {
         this.index = index;
+        this.options = options;
     }
 
     int getIndex() {
@@ -102,12 +104,12 @@ final class Peer {
 
     /** Returns whether messages from this peer are arriving. */
     boolean isAlive(long nowNs) {
-        return hasAnswered() && nowNs - getConnection().getLastFrameNs() < getTimeoutNs();
+        return hasAnswered() && nowNs - getConnection().getLastFrameNs() < getTimeoutNs() + options.pauseToleranceNs();
     }
 
     /** Returns whether this peer has echoed a status sent after {@code timeNs}, which tests both directions. */
     boolean hasEchoedSince(long timeNs) {
-        return hasAnswered() && echoedNs > timeNs;
+        return hasAnswered() && echoedNs > timeNs - options.pauseToleranceNs();
     }
 
     void onStatus(PeerStatusDecoder message, long nowNs) {
@@ -115,7 +117,7 @@ final class Peer {
         if (message.echoedNs() == 0) {
             return;
         }
-        long delayNs = nowNs - (echoedNs == 0 ? message.echoedNs() : echoedNs + 2 * HEARTBEAT_INTERVAL_NS);
+        long delayNs = nowNs - (echoedNs == 0 ? message.echoedNs() : echoedNs + 2 * options.getHeartbeatIntervalNs());
         peakDelayNs = Math.max(Math.min(delayNs, MAX_DELAY_SAMPLE_NS), peakDelayNs - peakDelayNs / DELAY_DECAY_DIVISOR);
         echoedNs = message.echoedNs();
         status = new Status(

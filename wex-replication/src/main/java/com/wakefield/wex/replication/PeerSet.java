@@ -54,7 +54,7 @@ final class PeerSet implements Acceptor {
         this.handler = handler;
         this.peers = IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
                 .filter(index -> index != options.index())
-                .mapToObj(Peer::new)
+                .mapToObj(index -> new Peer(index, options))
                 .toList();
     }
 

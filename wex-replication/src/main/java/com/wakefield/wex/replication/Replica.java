@@ -103,7 +103,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         outputCompressor = new SegmentCompressor(getOutputLog(), compressionWorker);
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
         peerSet.start();
-        loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(Peer.HEARTBEAT_INTERVAL_NS);
+        loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
     }
 
     /** Returns the highest epoch that this replica has adopted. */

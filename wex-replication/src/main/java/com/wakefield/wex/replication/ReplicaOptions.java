@@ -15,6 +15,8 @@ import java.util.Objects;
  * @param secret the password of the links between replicas
  * @param syncBeforeAck whether a journal counts as a copy only after it is synced
  * @param snapshotIntervalBytes the journal growth between snapshots
+ * @param pauseToleranceNs added to the time that a peer may be silent, where a needless election costs more than a late
+ *     one
  */
 public record ReplicaOptions(
         String setName,
@@ -24,14 +26,22 @@ public record ReplicaOptions(
         String secret,
         boolean syncBeforeAck,
         long snapshotIntervalBytes,
-        LogSizes logSizes) {
+        LogSizes logSizes,
+        long pauseToleranceNs) {
     public static final int REPLICA_COUNT = 3;
+
+    private static final int HEARTBEATS_PER_TOLERATED_PAUSE = 20;
 
     public ReplicaOptions {
         if (endpoints.size() != REPLICA_COUNT || generations.size() != REPLICA_COUNT) {
             throw new IllegalArgumentException(setName + " has " + endpoints.size() + " replicas, expected 3");
         }
         Objects.checkIndex(index, REPLICA_COUNT);
+    }
+
+    /** A set that tolerates long pauses needs fewer heartbeats, which are most of an idle replica's CPU time. */
+    long getHeartbeatIntervalNs() {
+        return Math.max(Peer.HEARTBEAT_INTERVAL_NS, pauseToleranceNs / HEARTBEATS_PER_TOLERATED_PAUSE);
     }
 
     /** Returns the username of replica {@code replicaIndex} on the links between replicas. */

@@ -45,7 +45,8 @@ final class TestReplicaSet implements AutoCloseable {
                             "secret",
                             syncBeforeAck,
                             snapshotIntervalBytes,
-                            LOG_SIZES)));
+                            LOG_SIZES,
+                            0)));
         }
         replicas.forEach(TestReplica::start);
         waitUntil(() -> replicas.stream().allMatch(TestReplica::isServing));

@@ -41,7 +41,8 @@ public final class SessionMessages {
             char msgType, long refSeqNum, CharSequence refMsgType, String text) {
         return startMessage(msgType, text)
                 .refSeqNum(refSeqNum)
-                .refMsgType(truncate(refMsgType.toString(), FixSessionMessageEncoder.refMsgTypeLength()));
+                .refMsgType(truncate(
+                        refMsgType.toString().replace('\0', '?'), FixSessionMessageEncoder.refMsgTypeLength()));
     }
 
     private static FixSessionMessageEncoder startMessage(char msgType, String text) {

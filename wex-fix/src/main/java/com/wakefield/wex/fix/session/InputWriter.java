@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.state.FixState;
@@ -29,13 +30,18 @@ final class InputWriter {
     static final int MAX_BACKLOG_BYTES = 8 << 20;
 
     private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
+    private static final long MAX_STALL_NS = MILLISECONDS.toNanos(100);
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final Replica<FixState> replica;
     private final long epoch;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
     private final Frame frame = new Frame();
     private final FixReportInputEncoder reportInput = new FixReportInputEncoder();
-    private long lastWithinWindowNs;
+    private long appliedPosition;
+    private long windowFullSinceNs = NEVER;
+    private long stalledSinceNs = NEVER;
+    private boolean overloaded;
     private int appendedCount;
 
     InputWriter(Replica<FixState> replica) {
@@ -43,11 +49,20 @@ final class InputWriter {
         this.epoch = replica.getServingEpoch();
     }
 
-    /** Returns the number of inputs since the previous call. */
+    /** Call this after applying entries. Returns the number of inputs since the previous call. */
     int poll(long nowNs) {
         if (getBacklogBytes() <= WINDOW_BYTES) {
-            lastWithinWindowNs = nowNs;
+            windowFullSinceNs = NEVER;
+        } else {
+            windowFullSinceNs = Math.min(windowFullSinceNs, nowNs);
         }
+        if (getBacklogBytes() == 0 || appliedPosition != replica.getAppliedPosition()) {
+            appliedPosition = replica.getAppliedPosition();
+            stalledSinceNs = NEVER;
+        } else {
+            stalledSinceNs = Math.min(stalledSinceNs, nowNs);
+        }
+        overloaded = nowNs - windowFullSinceNs > MAX_QUEUED_NS || nowNs - stalledSinceNs > MAX_STALL_NS;
         int count = appendedCount;
         appendedCount = 0;
         return count;
@@ -57,8 +72,9 @@ final class InputWriter {
         return replica.getEndPosition() - replica.getAppliedPosition();
     }
 
-    boolean isOverloaded(long nowNs) {
-        return getBacklogBytes() > WINDOW_BYTES && nowNs - lastWithinWindowNs > MAX_QUEUED_NS;
+    /** Returns whether the backups are too slow, or have both stopped, so that a new order would wait too long. */
+    boolean isOverloaded() {
+        return overloaded;
     }
 
     void appendStartDay(FixState.Day day, long hashSeed) {

@@ -211,7 +211,7 @@ final class SessionProtocol {
 
     private boolean isBusy() {
         return !session.getLink().isLoggedIn()
-                || server.getInputs().isOverloaded(loop.getNowNs())
+                || server.getInputs().isOverloaded()
                 || transport.getBacklogDurationNs() > MAX_SOCKET_BACKLOG_NS;
     }
 

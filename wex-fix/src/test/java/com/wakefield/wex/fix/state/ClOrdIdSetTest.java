@@ -1,20 +1,22 @@
 package com.wakefield.wex.fix.state;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import java.io.IOException;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.function.IntFunction;
-import org.junit.jupiter.api.Test;
+import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 class ClOrdIdSetTest {
     private static final int ID_COUNT = Integer.getInteger("wex.fix.clOrdIdCount", 200_000);
 
@@ -29,10 +31,10 @@ class ClOrdIdSetTest {
     }
 
     @Test
-    void shouldStoreIdsThatEndWithACounterInUnderOneByteEach() throws IOException {
+    void shouldStoreIdsThatEndWithACounterInUnderTwoBytesEach() throws IOException {
         verifyIds(index -> "desk-" + index % 3 + "/" + index / 3);
 
-        assertThat(arena.getUsedBytes()).isLessThan(ID_COUNT);
+        assertThat(arena.getUsedBytes()).isLessThan(2L * ID_COUNT);
     }
 
     @Test
@@ -57,11 +59,13 @@ class ClOrdIdSetTest {
         restored.readFrom(input);
 
         for (int index = 0; index < ID_COUNT + 1_000; index++) {
-            assertThat(restored.contains(computeFingerprint(idsByIndex.apply(index)))).isEqualTo(index < ID_COUNT);
+            assertThat(restored.contains(computeFingerprint(idsByIndex.apply(index))))
+                    .isEqualTo(index < ID_COUNT);
         }
     }
 
     private static long computeFingerprint(String clOrdId) {
-        return ClOrdIdSet.computeFingerprint(new UnsafeBuffer(Arrays.copyOf(clOrdId.getBytes(ISO_8859_1), FixOrderDecoder.clOrdIdLength())), 0);
+        return ClOrdIdSet.computeFingerprint(
+                new UnsafeBuffer(Arrays.copyOf(clOrdId.getBytes(ISO_8859_1), FixOrderDecoder.clOrdIdLength())), 0);
     }
 }

@@ -1,11 +1,13 @@
 package com.wakefield.wex.fix.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class LongTableTest {
     @Test
     void shouldAgreeWithATreeMapThroughSplitsAndRemovals() {
@@ -25,7 +27,8 @@ class LongTableTest {
                 }
             }
 
-            assertThat(Arrays.stream(table.listSortedKeys()).boxed().toList()).isEqualTo(List.copyOf(expected.keySet()));
+            assertThat(Arrays.stream(table.listSortedKeys()).boxed().toList())
+                    .isEqualTo(List.copyOf(expected.keySet()));
         }
     }
 }

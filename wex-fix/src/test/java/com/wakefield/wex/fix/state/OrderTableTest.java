@@ -1,9 +1,11 @@
 package com.wakefield.wex.fix.state;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+
 class OrderTableTest {
     @Test
     void shouldKeepOpenOrdersAndTheNewestClosedOnesInConstantMemory() {
@@ -19,7 +21,10 @@ class OrderTableTest {
             }
 
             assertThat(LongStream.of(1, 99_991, -99_991, 100_000))
-                    .allMatch(alias -> requireNonNull(orders.findByFingerprint(alias)).read().firstOrderId() == Math.abs(alias));
+                    .allMatch(alias -> requireNonNull(orders.findByFingerprint(alias))
+                                    .read()
+                                    .firstOrderId()
+                            == Math.abs(alias));
             assertThat(orders.findByFingerprint(-99_990)).isNull();
             assertThat(orders.findByFirstOrderId(99_990)).isNull();
             assertThat(arena.getUsedBytes()).isLessThan(16 * 1024);
