@@ -30,7 +30,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
-      <version>4.2.21.Final</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

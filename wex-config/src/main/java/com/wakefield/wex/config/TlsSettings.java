@@ -1,5 +1,6 @@
 package com.wakefield.wex.config;
 
+import java.net.URI;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,6 +32,14 @@ public record TlsSettings(Map<Service, ServiceTls> services) {
     /** Returns the context for connections to {@code service}, or nothing if it is plain text. This reads files. */
     public Optional<SSLContext> createClientContext(Service service) {
         return Optional.ofNullable(services.get(service)).map(ServiceTls::createClientContext);
+    }
+
+    /** Returns the address of {@code path} on the HTTP port of {@code node}. */
+    public URI getHttpUri(NodeConfig node, String path) {
+        String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
+        String scheme = isEnabled(Service.HTTP) ? "https" : "http";
+        return URI.create(
+                scheme + "://" + host + ":" + node.getEndpoint(Service.HTTP).port() + path);
     }
 
     static TlsSettings read(TomlSection table) {

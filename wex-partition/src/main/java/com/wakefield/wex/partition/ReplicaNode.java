@@ -2,9 +2,11 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
@@ -55,6 +57,8 @@ public final class ReplicaNode implements ManagedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
+        MarketStatus status = replica.getStateMachine().getEngine().getMarketStatus();
+        sink.addGauge("market_status", "1 for the partition's market status.", 1, "status", EnumNames.format(status));
     }
 
     @Override

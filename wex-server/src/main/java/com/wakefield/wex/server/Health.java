@@ -2,12 +2,14 @@ package com.wakefield.wex.server;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.server.http.Json;
 import com.wakefield.wex.transport.Node;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The body of a node's {@value #PATH} response. It uses Jackson jr, which loads much faster than Jackson's databind.
+ * The body of a node's {@value #PATH} response.
  *
  * @param ready whether the node is caught up and connected, and its event loop is running
  */
@@ -28,16 +30,13 @@ public record Health(String name, long pid, String dataDirectory, Node.Role role
         throw new IOException("the response is not a node's health");
     }
 
-    String formatJson() throws IOException {
-        return JSON.std
-                .composeString()
-                .startObject()
-                .put("name", name)
-                .put("pid", pid)
-                .put("data_dir", dataDirectory)
-                .put("role", EnumNames.format(role))
-                .put("ready", ready)
-                .end()
-                .finish();
+    public String formatJson() {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", name);
+        fields.put("pid", pid);
+        fields.put("data_dir", dataDirectory);
+        fields.put("role", EnumNames.format(role));
+        fields.put("ready", ready);
+        return Json.formatValue(fields);
     }
 }

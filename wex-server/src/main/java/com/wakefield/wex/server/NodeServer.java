@@ -16,6 +16,10 @@ import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.server.console.Console;
+import com.wakefield.wex.server.http.HttpServer;
+import com.wakefield.wex.server.monitor.NodeMonitor;
+import com.wakefield.wex.server.monitor.TargetsPage;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
@@ -122,9 +126,13 @@ public final class NodeServer {
                 spinNs);
 
         EventLoop loop = new EventLoop(new SystemPlatform());
-        HealthMonitor monitor = new HealthMonitor(loop, name, dataDirectory);
-        HealthServer healthServer = new HealthServer(
-                nodeConfig.getEndpoint(Service.HTTP), monitor::getHealth, () -> LatencyReport.create(loop));
+        HttpServer httpServer = new HttpServer();
+        NodeMonitor monitor = new NodeMonitor(httpServer, loop, nodeConfig, dataDirectory, config.tls());
+        httpServer.addRoute(
+                TargetsPage.PATH,
+                exchange -> TargetsPage.sendPage(exchange, version.config().nodes()));
+        Console.addRoutes(httpServer, () -> version.config(), nodeConfig);
+        httpServer.listen(nodeConfig.getEndpoint(Service.HTTP), config.tls().createServerContext(Service.HTTP));
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
         if (config.settings().warmUp() && spinNs > 0) {
             LOG.info("warmed up with {} reports", OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config));
@@ -138,7 +146,8 @@ public final class NodeServer {
         MaintenanceOperations.registerAll(registry, node);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
-        System.gc();
+        // The JVM skips the collection if another thread is loading a class, as the HTTP thread does for a request.
+        httpServer.getExecutor().submit(System::gc).syncUninterruptibly();
         CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
         if (spinNs > 0) {
             affinity.pinCurrentThread();
@@ -149,7 +158,7 @@ public final class NodeServer {
         }
 
         admin.detachLoop();
-        CloseHelper.closeAll(loop, node, healthServer, affinity);
+        CloseHelper.closeAll(httpServer, loop, node, affinity);
         affinity.restoreProcess();
     }
 

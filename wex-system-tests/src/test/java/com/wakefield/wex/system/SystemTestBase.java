@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class SystemTestBase {
     static final String SMALL_CLUSTER =
             "--partitions 2 --gateways 2 --fix-shards 0 --publishers 1 --relays 1 --sessions 20";
+    static final String TINY_CLUSTER =
+            "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
 
     private static final int PORTS_PER_CLUSTER = 100;
     private static final List<Integer> ALLOCATED_BASE_PORTS = new ArrayList<>();

@@ -2,6 +2,7 @@ package com.wakefield.wex.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -32,18 +33,34 @@ public final class StageLatencies {
         ITERATION
     }
 
-    private final Map<Stage, Histogram> histograms = new EnumMap<>(Stage.class);
+    private Map<Stage, Histogram> histograms = new EnumMap<>(Stage.class);
 
     public void record(Stage stage, long durationNs) {
-        histograms
-                .computeIfAbsent(stage, key -> new Histogram(RESOLUTION_NS, MAX_DURATION_NS, SIGNIFICANT_DIGITS))
-                .recordValue(Math.max(0, Math.min(durationNs, MAX_DURATION_NS)));
+        getHistogram(stage).recordValue(Math.max(0, Math.min(durationNs, MAX_DURATION_NS)));
     }
 
-    /** Returns the nanosecond histograms of the stages that have had values, and starts new ones. */
-    public Map<Stage, Histogram> takeHistograms() {
-        Map<Stage, Histogram> taken = new EnumMap<>(histograms);
-        histograms.clear();
-        return taken;
+    /** Returns the nanosecond histograms of the stages that have ever had a value. */
+    public Map<Stage, Histogram> getHistograms() {
+        return Collections.unmodifiableMap(histograms);
+    }
+
+    /** Exchanges all histograms with {@code other}, which moves them to another thread without a copy. */
+    public void swapWith(StageLatencies other) {
+        Map<Stage, Histogram> ownHistograms = histograms;
+        histograms = other.histograms;
+        other.histograms = ownHistograms;
+    }
+
+    public void addAll(StageLatencies other) {
+        other.histograms.forEach((stage, histogram) -> getHistogram(stage).add(histogram));
+    }
+
+    public void reset() {
+        histograms.values().forEach(Histogram::reset);
+    }
+
+    private Histogram getHistogram(Stage stage) {
+        return histograms.computeIfAbsent(
+                stage, key -> new Histogram(RESOLUTION_NS, MAX_DURATION_NS, SIGNIFICANT_DIGITS));
     }
 }

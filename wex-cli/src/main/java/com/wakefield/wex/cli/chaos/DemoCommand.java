@@ -1,17 +1,23 @@
 package com.wakefield.wex.cli.chaos;
 
 import com.wakefield.wex.cli.cluster.LocalCluster;
+import com.wakefield.wex.cli.cluster.NodeProcess;
 import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.cli.load.LoadSummary;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.console.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code wex demo}. */
@@ -26,6 +32,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
+    @Option(names = "--keep", description = "Afterwards, leaves the cluster running and prints its console's address.")
+    private boolean keep;
+
     @Mixin
     private TrialOptions options;
 
@@ -36,6 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
         try (Trial trial = options.createTrial("wex-demo-", ClusterSettings.DEFAULTS)) {
             LocalCluster cluster = trial.getCluster();
             cluster.startNodes(Trial.READY_TIMEOUT, progress::println);
+            progress.println("watch it at " + getConsoleUri(trial.getDirectory()));
             LoadRun load = trial.startSurge(
                     progress,
                     "--rate=" + options.rate,
@@ -57,7 +67,27 @@ public final class DemoCommand implements Callable<Integer> {
                     "Killed the primary " + oldPrimary.name() + " at the peak; " + newPrimary.name() + " took over.");
             output.println(summary);
             output.println(check.text());
+            if (keep) {
+                trial.keepFiles(progress);
+                restartDetached(trial.getDirectory(), progress, output);
+            }
             return check.clean() ? 0 : 1;
         }
+    }
+
+    /** The trial's nodes have been stopped for the check, and could not have outlived this process anyway. */
+    private static void restartDetached(ClusterDirectory directory, PrintWriter progress, PrintWriter output)
+            throws InterruptedException {
+        new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node))
+                .startNodes(Trial.READY_TIMEOUT, progress::println);
+        Path path = directory.path();
+        output.println("Console:  " + getConsoleUri(directory));
+        output.println("Add load: wex load --dir " + path + " --output " + path.resolveSibling("more-load")
+                + " --profile surge --rate 10000 --subscribers 30");
+        output.println("Stop:     wex cluster stop --dir " + path);
+    }
+
+    private static URI getConsoleUri(ClusterDirectory directory) {
+        return Console.getUri(directory.getNodes(), directory.clusterFile().tls());
     }
 }

@@ -114,7 +114,7 @@ public final class LocalCluster {
     public synchronized void requireNoExit() {
         for (NodeProcess child : children.values()) {
             if (!child.getProcess().isAlive() && !child.needsRestart()) {
-                throw new NodeExitException(child.describeExit());
+                throw new NodeFailureException(child.describeExit());
             }
         }
     }
@@ -165,6 +165,11 @@ public final class LocalCluster {
                 return statuses;
             }
             requireNoExit();
+            for (NodeStatus status : statuses) {
+                if (status.certificateError().isPresent()) {
+                    throw new NodeFailureException(status.certificateError().get());
+                }
+            }
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
             if (elapsed.compareTo(timeout) > 0) {
                 throw new IllegalStateException("not ready after " + timeout.toSeconds() + " s: "
@@ -192,11 +197,11 @@ public final class LocalCluster {
                 .collect(joining(", "));
     }
 
-    /** A node has ended by itself. */
-    static final class NodeExitException extends IllegalStateException {
+    /** A node has ended by itself, or can never be seen as ready. */
+    static final class NodeFailureException extends IllegalStateException {
         private static final long serialVersionUID = 1;
 
-        NodeExitException(String message) {
+        NodeFailureException(String message) {
             super(message);
         }
     }

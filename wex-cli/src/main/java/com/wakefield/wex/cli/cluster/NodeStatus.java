@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.cluster;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.transport.Node;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role null if the node does not answer
  * @param pid also present for a local process that does not answer, because it is starting or paused
+ * @param certificateError why the node's answer could not be read, if TLS is the cause
  */
-record NodeStatus(NodeConfig node, Node.@Nullable Role role, boolean ready, OptionalLong pid, String dataDirectory) {
+record NodeStatus(
+        NodeConfig node,
+        Node.@Nullable Role role,
+        boolean ready,
+        OptionalLong pid,
+        String dataDirectory,
+        Optional<String> certificateError) {
     String formatRole() {
         return role == null ? "down" : EnumNames.format(role);
     }

@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.server.console.Console;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -44,7 +45,7 @@ final class StartCommand implements Callable<Integer> {
         try {
             cluster.startNodes(
                     Duration.ofSeconds(timeoutSeconds), spec.commandLine().getErr()::println);
-        } catch (LocalCluster.NodeExitException e) {
+        } catch (LocalCluster.NodeFailureException e) {
             // A failed start of a whole cluster leaves nothing behind. Nodes that rejoined a running cluster stay.
             if (cluster.hasStartedAllNodes()) {
                 cluster.stopNodes();
@@ -54,6 +55,11 @@ final class StartCommand implements Callable<Integer> {
         spec.commandLine()
                 .getErr()
                 .println("all " + directory.getNodes().size() + " nodes are ready; the market is open");
+        spec.commandLine()
+                .getErr()
+                .println("console: "
+                        + Console.getUri(
+                                directory.getNodes(), directory.clusterFile().tls()));
         return 0;
     }
 

@@ -46,6 +46,8 @@ final class StatusCommand implements Callable<Integer> {
         } else {
             createTable(statuses).print(output);
         }
+        statuses.forEach(
+                status -> status.certificateError().ifPresent(spec.commandLine().getErr()::println));
         return 0;
     }
 

@@ -13,7 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.Locale;
 
 /** Encodes the server's JSON messages. Prices and nanosecond times are strings, which JavaScript does not round. */
-final class FeedJson {
+public final class FeedJson {
     private static final int PROTOCOL_VERSION = 1;
     private static final JsonFactory FACTORY = new JsonFactory();
 
@@ -46,7 +46,7 @@ final class FeedJson {
         });
     }
 
-    static byte[] encodeBook(long symbol, Book book) {
+    public static byte[] encodeBook(long symbol, Book book) {
         return encodeMessage("book", json -> {
             json.writeStringField("symbol", Symbols.decode(symbol));
             json.writeNumberField("symbol_sequence", book.getSequence());

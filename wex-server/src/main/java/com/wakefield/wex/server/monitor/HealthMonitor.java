@@ -1,8 +1,9 @@
-package com.wakefield.wex.server;
+package com.wakefield.wex.server.monitor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.server.Health;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import java.nio.file.Path;

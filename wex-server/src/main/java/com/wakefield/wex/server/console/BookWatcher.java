@@ -1,0 +1,137 @@
+package com.wakefield.wex.server.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FeedClient;
+import com.wakefield.wex.client.feed.FeedListener;
+import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.marketdata.FeedTopology;
+import com.wakefield.wex.marketdata.websocket.FeedJson;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.server.http.EventStream;
+import com.wakefield.wex.server.http.Json;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the books that pages show, as an ordinary subscriber of the relay tree, so a page shows what subscribers see.
+ * The subscriber has its own event loop and thread, which owns all mutable state.
+ */
+final class BookWatcher implements FeedListener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BookWatcher.class);
+    private static final Conflation CONFLATION = new Conflation(Book.MAX_DEPTH, 100);
+
+    private final Executor httpExecutor;
+    private final ClusterConfig config;
+    private final NodeConfig node;
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final Map<EventStream, Long> symbolsByPage = new HashMap<>();
+    private @Nullable FeedClient client;
+    private boolean closed;
+
+    BookWatcher(Executor httpExecutor, ClusterConfig config, NodeConfig node) {
+        this.httpExecutor = httpExecutor;
+        this.config = config;
+        this.node = node;
+        Thread thread = new Thread(this::runLoop, "console-feed");
+        // The default handler halts the process, and a console must never stop its node.
+        thread.setUncaughtExceptionHandler(
+                (failed, failure) -> LOG.warn("the console's feed subscriber has stopped", failure));
+        thread.start();
+    }
+
+    /**
+     * Sends {@code page} the book of {@code symbol} until it closes. The default is the symbol of the highest weight.
+     */
+    void addPage(EventStream page, Optional<String> symbol) {
+        loop.execute(() -> subscribePage(page, symbol.orElseGet(this::findHeaviestSymbol)));
+        page.addCloseListener(() -> loop.execute(() -> unsubscribePage(page)));
+    }
+
+    @Override
+    public void onBook(Book book, long changedSinceNs) {
+        sendToPages(book.getSymbol(), new String(FeedJson.encodeBook(book.getSymbol(), book), UTF_8));
+    }
+
+    @Override
+    public void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {
+        sendToPages(
+                symbol,
+                formatError(
+                        Symbols.decode(symbol) + ": " + EnumNames.format(reason).replace('-', ' ')));
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> closed = true);
+    }
+
+    private void runLoop() {
+        try (loop) {
+            loop.runUntil(() -> closed, 0);
+        }
+    }
+
+    private String findHeaviestSymbol() {
+        return Collections.max(config.listings(), Comparator.comparingDouble(Listing::weight))
+                .symbol();
+    }
+
+    private void subscribePage(EventStream page, String symbolText) {
+        try {
+            long symbol = Symbols.encode(symbolText);
+            getClient().subscribe(symbol);
+            symbolsByPage.put(page, symbol);
+        } catch (IllegalArgumentException e) {
+            httpExecutor.execute(() -> page.sendEvent(formatError(String.valueOf(e.getMessage()))));
+        }
+    }
+
+    private void unsubscribePage(EventStream page) {
+        Long symbol = symbolsByPage.remove(page);
+        if (symbol != null && !symbolsByPage.containsValue(symbol)) {
+            getClient().unsubscribe(symbol);
+        }
+    }
+
+    /** Throws an IllegalArgumentException if the cluster has no relay. */
+    private FeedClient getClient() {
+        if (client == null) {
+            FeedOptions options = new FeedOptions(
+                    new FeedTopology(config).getEdgeRelays(0),
+                    config.getNodeCredentials(node),
+                    config.tradingDay(),
+                    CONFLATION);
+            client = new FeedClient(loop, options, this);
+        }
+        return client;
+    }
+
+    private void sendToPages(long symbol, String json) {
+        symbolsByPage.forEach((page, pageSymbol) -> {
+            if (pageSymbol == symbol) {
+                httpExecutor.execute(() -> page.sendEvent(json));
+            }
+        });
+    }
+
+    private static String formatError(String message) {
+        return Json.formatValue(Map.of("type", "book_error", "message", message));
+    }
+}

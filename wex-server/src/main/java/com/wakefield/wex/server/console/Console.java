@@ -1,0 +1,138 @@
+package com.wakefield.wex.server.console;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.TlsSettings;
+import com.wakefield.wex.server.http.EventStream;
+import com.wakefield.wex.server.http.EventStreams;
+import com.wakefield.wex.server.http.HttpExchange;
+import com.wakefield.wex.server.http.HttpServer;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the web console: its files, and one event stream per open page. Connections to other nodes exist only while a
+ * page is open.
+ *
+ * <p>Nodes on the order path redirect to another node, because the garbage of following a large cluster would pause
+ * them.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks have no result.
+public final class Console {
+    private static final long REFRESH_INTERVAL_SECONDS = 2;
+    private static final Pattern FILE_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
+    private static final Map<String, String> CONTENT_TYPES = Map.of(
+            "html", "text/html; charset=utf-8",
+            "css", "text/css; charset=utf-8",
+            "js", "text/javascript; charset=utf-8",
+            "svg", "image/svg+xml");
+
+    private record Watchers(NodeWatcher nodes, BookWatcher books) {}
+
+    private final EventLoop httpExecutor;
+    private final Supplier<ClusterConfig> configSupplier;
+    private final NodeConfig node;
+    private final Optional<SSLContext> sslContext;
+    private final EventStreams pages = new EventStreams();
+    private @Nullable Watchers watchers;
+
+    private Console(EventLoop httpExecutor, Supplier<ClusterConfig> configSupplier, NodeConfig node) {
+        this.httpExecutor = httpExecutor;
+        this.configSupplier = configSupplier;
+        this.node = node;
+        this.sslContext = configSupplier.get().tls().createClientContext(Service.HTTP);
+        httpExecutor
+                .terminationFuture()
+                .addListener(future ->
+                        Optional.ofNullable(watchers).map(Watchers::books).ifPresent(BookWatcher::close));
+    }
+
+    /** Adds the routes of {@code node}. {@code configSupplier} returns the current configuration on any thread. */
+    public static void addRoutes(HttpServer server, Supplier<ClusterConfig> configSupplier, NodeConfig node) {
+        if (selectServers(configSupplier.get().nodes()).stream().anyMatch(other -> other.kind() == node.kind())) {
+            server.addRoute("/", exchange -> sendFile(exchange, "/index.html"));
+            server.addRoute("/events", new Console(server.getExecutor(), configSupplier, node)::openPage);
+            server.setDefaultRoute(exchange -> sendFile(exchange, exchange.getPath()));
+        } else {
+            server.addRoute("/", exchange -> redirectToConsole(exchange, configSupplier.get()));
+        }
+    }
+
+    /** Returns the address of one console of the cluster. */
+    public static URI getUri(List<NodeConfig> nodes, TlsSettings tls) {
+        return tls.getHttpUri(selectServers(nodes).get(0), "/");
+    }
+
+    static List<NodeConfig> selectServers(List<NodeConfig> nodes) {
+        List<NodeConfig> servers = nodes.stream()
+                .filter(node -> node.ports().containsKey(Service.FEED))
+                .toList();
+        return servers.isEmpty() ? nodes : servers;
+    }
+
+    private static void redirectToConsole(HttpExchange exchange, ClusterConfig config) {
+        URI uri = getUri(config.nodes(), config.tls());
+        exchange.setHeader("Location", uri);
+        exchange.sendText(FOUND, "every publisher and relay serves the console, for example " + uri + "\n");
+    }
+
+    private static void sendFile(HttpExchange exchange, String path) {
+        Matcher matcher = FILE_PATH.matcher(path);
+        try (InputStream file = matcher.matches() ? Console.class.getResourceAsStream("/console" + path) : null) {
+            if (file == null) {
+                exchange.sendNotFound();
+            } else {
+                exchange.sendBody(OK, requireNonNull(CONTENT_TYPES.get(matcher.group(1))), file.readAllBytes());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void openPage(HttpExchange exchange) {
+        pages.openStream(exchange).ifPresent(page -> addPage(page, exchange.findParameter("symbol")));
+    }
+
+    private void addPage(EventStream page, Optional<String> symbol) {
+        Watchers current = watchers == null ? startWatchers() : watchers;
+        current.nodes().sendState(page);
+        current.books().addPage(page, symbol);
+    }
+
+    private Watchers startWatchers() {
+        Watchers started = new Watchers(
+                new NodeWatcher(httpExecutor, sslContext, pages),
+                new BookWatcher(httpExecutor, configSupplier.get(), node));
+        watchers = started;
+        refreshWatchers(started);
+        return started;
+    }
+
+    private void refreshWatchers(Watchers current) {
+        if (pages.isEmpty()) {
+            current.nodes().close();
+            current.books().close();
+            watchers = null;
+        } else {
+            current.nodes().applyConfig(configSupplier.get());
+            httpExecutor.schedule(() -> refreshWatchers(current), REFRESH_INTERVAL_SECONDS, SECONDS);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package com.wakefield.wex.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.transport.Endpoint;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LineBasedFrameDecoder;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/** Reads another node's {@link EventStream}, and reconnects until it is closed. Use it on the HTTP thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose operation fails.
+public final class EventStreamClient implements AutoCloseable {
+    private static final int SILENCE_TIMEOUT_MS = 3_000;
+    private static final long RECONNECT_DELAY_MS = 500;
+    private static final int MAX_EVENT_BYTES = 1 << 20;
+
+    /** Receives the stream. */
+    public interface Listener {
+        void onEvent(String json);
+
+        /** A connection has ended, or an attempt to connect has failed. */
+        void onFailure(String cause);
+    }
+
+    private final EventLoop executor;
+    private final Endpoint endpoint;
+    private final String path;
+    private final Optional<SSLContext> sslContext;
+    private final Listener listener;
+    private @Nullable Channel channel;
+    private boolean closed;
+
+    public EventStreamClient(
+            EventLoop executor, Endpoint endpoint, String path, Optional<SSLContext> sslContext, Listener listener) {
+        this.executor = executor;
+        this.endpoint = endpoint;
+        this.path = path;
+        this.sslContext = sslContext;
+        this.listener = listener;
+        resolveAndConnect();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    /** A name lookup blocks, so it runs on Netty's thread for occasional tasks. */
+    private void resolveAndConnect() {
+        GlobalEventExecutor.INSTANCE.submit(() -> {
+            InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
+            executor.execute(() -> connectTo(address));
+        });
+    }
+
+    private void connectTo(InetSocketAddress address) {
+        if (closed) {
+            return;
+        }
+        EventReader reader = new EventReader();
+        ChannelFuture connecting = new Bootstrap()
+                .group(executor)
+                .channel(NioSocketChannel.class)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, SILENCE_TIMEOUT_MS)
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel created) {
+                        created.pipeline().addLast(new ReadTimeoutHandler(SILENCE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+                        sslContext.ifPresent(context -> created.pipeline().addLast(createSslHandler(context)));
+                        created.pipeline()
+                                .addLast(new HttpClientCodec(), new BodyReader())
+                                .addLast(new LineBasedFrameDecoder(MAX_EVENT_BYTES), reader);
+                    }
+                })
+                .connect(address);
+        channel = connecting.channel();
+        connecting.addListener(result -> {
+            if (!result.isSuccess()) {
+                reader.failOnce(HttpServer.describeFailure(result.cause()));
+            }
+        });
+    }
+
+    private SslHandler createSslHandler(SSLContext context) {
+        SSLEngine engine = context.createSSLEngine(endpoint.host(), endpoint.port());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        return new SslHandler(engine);
+    }
+
+    /** Sends the request, and passes on the bytes of the response's body. */
+    private final class BodyReader extends SimpleChannelInboundHandler<HttpObject> {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
+            request.headers().set("Host", endpoint);
+            context.writeAndFlush(request);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+            if (message instanceof HttpResponse response && !response.status().equals(HttpResponseStatus.OK)) {
+                throw new IOException("GET " + path + " returned " + response.status());
+            }
+            if (message instanceof HttpContent content) {
+                context.fireChannelRead(content.content().retain());
+            }
+        }
+    }
+
+    /** Reports the events of one connection, and the first cause of its end. */
+    private final class EventReader extends SimpleChannelInboundHandler<ByteBuf> {
+        private boolean failed;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+            String line = bytes.toString(UTF_8);
+            if (line.startsWith(EventStream.DATA_PREFIX) && !failed) {
+                listener.onEvent(line.substring(EventStream.DATA_PREFIX.length()));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            failOnce(
+                    failure instanceof ReadTimeoutException
+                            ? "silent for " + SILENCE_TIMEOUT_MS + " ms"
+                            : HttpServer.describeFailure(failure));
+            context.close();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            failOnce("connection closed");
+        }
+
+        void failOnce(String cause) {
+            if (!failed && !closed) {
+                failed = true;
+                listener.onFailure(cause);
+                executor.schedule(EventStreamClient.this::resolveAndConnect, RECONNECT_DELAY_MS, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package com.wakefield.wex.server.monitor;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.server.http.HttpExchange;
+import com.wakefield.wex.server.monitor.Metrics.Metric;
+import com.wakefield.wex.transport.StageLatencies;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** A node's metrics in Prometheus' text format. Its classes load at the first scrape, which keeps start-up short. */
+final class PrometheusPage {
+    private static final String NAME_PREFIX = "wex_";
+    private static final double MICROS_PER_SECOND = 1e6;
+    private static final double NANOS_PER_SECOND = 1e9;
+    private static final long[] BUCKET_BOUNDS_US = {
+        10, 25, 50, 100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000,
+        2_500_000
+    };
+    private static final PrometheusTextFormatWriter WRITER = PrometheusTextFormatWriter.create();
+    private static final PrometheusRegistry JVM_REGISTRY = new PrometheusRegistry();
+
+    static {
+        // The library's thread metrics are left out, because reading them stops all threads.
+        ProcessMetrics.builder().register(JVM_REGISTRY);
+        JvmGarbageCollectorMetrics.builder().register(JVM_REGISTRY);
+    }
+
+    private final Labels nodeLabels;
+
+    PrometheusPage(List<String> nodeLabels) {
+        this.nodeLabels = createLabels(nodeLabels);
+    }
+
+    void sendPage(HttpExchange exchange, Metrics metrics, StageLatencies latencies) {
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        JVM_REGISTRY.scrape().forEach(snapshots::metricSnapshot);
+        for (List<Metric> series : metrics.groupByName().values()) {
+            snapshots.metricSnapshot(series.get(0).counter() ? createCounter(series) : createGauge(series));
+        }
+        snapshots.metricSnapshot(createHistogram(latencies));
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try {
+            WRITER.write(body, snapshots.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        exchange.sendBody(HttpResponseStatus.OK, WRITER.getContentType(), body.toByteArray());
+    }
+
+    private CounterSnapshot createCounter(List<Metric> series) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder()
+                .name(NAME_PREFIX + series.get(0).name())
+                .help(series.get(0).help());
+        for (Metric metric : series) {
+            counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(mergeLabels(metric))
+                    .value(metric.value())
+                    .build());
+        }
+        return counter.build();
+    }
+
+    private GaugeSnapshot createGauge(List<Metric> series) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name(NAME_PREFIX + series.get(0).name())
+                .help(series.get(0).help());
+        for (Metric metric : series) {
+            gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(mergeLabels(metric))
+                    .value(metric.value())
+                    .build());
+        }
+        return gauge.build();
+    }
+
+    private HistogramSnapshot createHistogram(StageLatencies latencies) {
+        HistogramSnapshot.Builder snapshot = HistogramSnapshot.builder()
+                .name(NAME_PREFIX + "stage_latency_seconds")
+                .help("The time spent in each stage of the order path and the feed.");
+        latencies
+                .getHistograms()
+                .forEach((stage, histogram) -> snapshot.dataPoint(HistogramDataPointSnapshot.builder()
+                        .labels(nodeLabels.add("stage", EnumNames.format(stage)))
+                        .classicHistogramBuckets(createBuckets(histogram))
+                        .sum(Math.rint(histogram.getMean() * histogram.getTotalCount()) / NANOS_PER_SECOND)
+                        .build()));
+        return snapshot.build();
+    }
+
+    private static ClassicHistogramBuckets createBuckets(Histogram histogram) {
+        ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+        long previousCount = 0;
+        for (long boundUs : BUCKET_BOUNDS_US) {
+            long count = histogram.getCountBetweenValues(0, MICROSECONDS.toNanos(boundUs));
+            buckets.bucket(boundUs / MICROS_PER_SECOND, count - previousCount);
+            previousCount = count;
+        }
+        return buckets.bucket(Double.POSITIVE_INFINITY, histogram.getTotalCount() - previousCount)
+                .build();
+    }
+
+    private Labels mergeLabels(Metric metric) {
+        return nodeLabels.merge(createLabels(metric.labels()));
+    }
+
+    private static Labels createLabels(List<String> namesAndValues) {
+        return Labels.of(namesAndValues.toArray(String[]::new));
+    }
+}

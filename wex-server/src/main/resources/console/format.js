@@ -1,0 +1,58 @@
+const NO_VALUE = "–";
+const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+
+/**
+ * @param {number | undefined} count
+ * @returns {string}
+ */
+export function formatCount(count) {
+  return count === undefined ? NO_VALUE : COUNT_FORMAT.format(count);
+}
+
+/**
+ * @param {number} count
+ * @returns {string} such as "1.5M"
+ */
+export function formatCompactCount(count) {
+  return COMPACT_FORMAT.format(count);
+}
+
+/**
+ * @param {number | undefined} durationUs
+ * @returns {string}
+ */
+export function formatDuration(durationUs) {
+  return formatWithUnit(durationUs, ["µs", "ms", "s"]);
+}
+
+/**
+ * @param {number | undefined} byteCount
+ * @returns {string}
+ */
+export function formatBytes(byteCount) {
+  return formatWithUnit(byteCount, ["B", "kB", "MB", "GB", "TB"]);
+}
+
+/**
+ * @param {number} timeMs since 1970
+ * @returns {string} the time of day in the browser's time zone
+ */
+export function formatTime(timeMs) {
+  return TIME_FORMAT.format(timeMs);
+}
+
+/**
+ * @param {number | undefined} value in the first unit
+ * @param {string[]} units each 1,000 times the previous one
+ * @returns {string}
+ */
+function formatWithUnit(value, units) {
+  if (value === undefined) {
+    return NO_VALUE;
+  }
+  return value >= 999.5 && units.length > 1
+    ? formatWithUnit(value / 1000, units.slice(1))
+    : `${formatCompactCount(value)} ${units[0]}`;
+}

@@ -1,0 +1,68 @@
+package com.wakefield.wex.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.transport.Endpoint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A server on a free loopback port, and the requests that tests send to it. */
+public final class TestHttpServer implements AutoCloseable {
+    private final HttpServer server = new HttpServer();
+    private Endpoint endpoint;
+
+    public HttpServer getServer() {
+        return server;
+    }
+
+    public void startListening() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            endpoint = new Endpoint(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+        }
+        server.listen(endpoint, Optional.empty());
+    }
+
+    /** Returns the whole response, with its status line and headers. */
+    public String fetchPage(String path) throws IOException {
+        return sendRequest("GET " + path + " HTTP/1.0");
+    }
+
+    /** Returns the events of the stream at {@code path}, and each failure as "failure: CAUSE". */
+    public BlockingQueue<String> followStream(String path) {
+        BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        new EventStreamClient(server.getExecutor(), endpoint, path, Optional.empty(), new EventStreamClient.Listener() {
+            @Override
+            public void onEvent(String json) {
+                events.add(json);
+            }
+
+            @Override
+            public void onFailure(String cause) {
+                events.add("failure: " + cause);
+            }
+        });
+        return events;
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    String sendRequest(String requestLine) throws IOException {
+        try (Socket socket = connectAndSend(requestLine + "\r\n\r\n")) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    Socket connectAndSend(String text) throws IOException {
+        Socket socket = new Socket(endpoint.host(), endpoint.port());
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+}

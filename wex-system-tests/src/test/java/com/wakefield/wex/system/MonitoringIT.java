@@ -1,0 +1,110 @@
+package com.wakefield.wex.system;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.TestCertificate;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MonitoringIT extends SystemTestBase {
+    private static final String ALERT_RULES = "../wex-cli/src/main/dist/share/prometheus/alerts.yml";
+    private static final String ALERT_TESTS = "../wex-cli/src/test/prometheus/alerts-test.yml";
+
+    @Test
+    void shouldPassPromtoolsCheckAndTheUnitTestsOfTheAlertRules() throws IOException {
+        String promtool = Programs.findOrSkip("promtool").toString();
+
+        assertThat(Programs.runCommand(new ProcessBuilder(promtool, "check", "rules", "--lint-fatal", ALERT_RULES)))
+                .contains("SUCCESS");
+        assertThat(Programs.runCommand(new ProcessBuilder(promtool, "test", "rules", ALERT_TESTS)))
+                .contains("SUCCESS");
+    }
+
+    @Test
+    void shouldServeStatusMetricsAndTheConsoleOverTls() throws IOException, InterruptedException {
+        Path clusterFile = workingDirectory.resolve("D/cluster.toml");
+        runWex("cluster start --dir D " + TINY_CLUSTER + allocatePorts());
+        runWex("cluster stop --dir D");
+        Files.writeString(
+                clusterFile, TestCertificate.generate(workingDirectory).formatTable("http"), APPEND);
+        runWex("cluster start --dir D");
+        HttpClient client = HttpClient.newBuilder()
+                .sslContext(ClusterFile.read(clusterFile)
+                        .tls()
+                        .createClientContext(Service.HTTP)
+                        .orElseThrow())
+                .followRedirects(HttpClient.Redirect.NORMAL)
+                .build();
+        List<JsonNode> nodes = findNodes(node -> true);
+        String replica = nodes.get(0).at("/endpoints/http").asText();
+        String relay = findNodes(hasField("kind", "relay"))
+                .get(0)
+                .at("/endpoints/http")
+                .asText();
+
+        assertThat(nodes).allMatch(hasField("ready", true));
+        assertThat(fetchPage(client, replica + "/")).contains("<title>wex console</title>");
+        try (Stream<String> events = fetchLines(client, relay + "/events")) {
+            assertThat(events.limit(10_000).anyMatch(event -> event.contains("\"role\":\"primary\"")))
+                    .isTrue();
+        }
+        List<String> metricsPages = new ArrayList<>();
+        for (JsonNode target : parseJson(fetchPage(client, replica + "/targets"))) {
+            metricsPages.add(fetchPage(client, target.at("/targets/0").asText() + "/metrics"));
+        }
+        assertThat(metricsPages).hasSameSizeAs(nodes);
+        expectStatusToNameAnUntrustedCertificate(clusterFile);
+        expectValidMetricsForEveryAlert(metricsPages);
+    }
+
+    private void expectStatusToNameAnUntrustedCertificate(Path clusterFile) throws IOException {
+        Path otherCertificate = TestCertificate.generate(workingDirectory).certificateFile();
+        Files.writeString(clusterFile, "trusted_certificates = '" + otherCertificate + "'\n", APPEND);
+
+        assertThat(startWex("cluster status --dir D").expectSuccess().readErrors())
+                .contains("the certificate of replica-0-0 is not acceptable: PKIX");
+    }
+
+    private void expectValidMetricsForEveryAlert(List<String> pages) throws IOException {
+        List<String> usedSeries = Pattern.compile("wex_\\w+")
+                .matcher(Files.readString(Path.of(ALERT_RULES)))
+                .results()
+                .map(match -> "\n" + match.group() + "{")
+                .toList();
+        assertThat(String.join("", pages)).contains(usedSeries);
+
+        for (String page : pages) {
+            Path pageFile = Files.writeString(workingDirectory.resolve("metrics.txt"), page);
+            Programs.runCommand(
+                    new ProcessBuilder(Programs.findOrSkip("promtool").toString(), "check", "metrics")
+                            .redirectInput(pageFile.toFile()));
+        }
+    }
+
+    private static String fetchPage(HttpClient client, String endpointAndPath)
+            throws IOException, InterruptedException {
+        return fetchLines(client, endpointAndPath).collect(Collectors.joining("\n", "", "\n"));
+    }
+
+    private static Stream<String> fetchLines(HttpClient client, String endpointAndPath)
+            throws IOException, InterruptedException {
+        HttpRequest request =
+                HttpRequest.newBuilder(URI.create("https://" + endpointAndPath)).build();
+        return client.send(request, BodyHandlers.ofLines()).body();
+    }
+}
