@@ -199,11 +199,12 @@ final class Matcher {
         int tradeCount = 0;
         while (BookSide.getBestKey(oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
             sweepPrefetcher.prefetchLevels(oppositeSide, tradeCount++);
-            int restingHandle = state.levels.getFirstOrder(oppositeSide);
+            long level = state.levels.getBestLevel(oppositeSide);
+            int restingHandle = OrderList.getFirst(level);
             long resting = orders.getAddress(restingHandle);
             int selfTradeFlags = session.resolveSelfTradeFlags(Order.getFlags(incoming));
             if (selfTradeFlags == OrderFlags.NONE || state.getMemberId(resting) != session.memberId) {
-                executeTrade(session, book, incoming, oppositeSide, restingHandle);
+                executeTrade(session, book, incoming, oppositeSide, level);
                 continue;
             }
             if ((selfTradeFlags & OrderFlags.CANCEL_OLDEST) != 0) {
@@ -215,14 +216,15 @@ final class Matcher {
         }
     }
 
-    private void executeTrade(Session session, long book, long incoming, long oppositeSide, int restingHandle) {
+    private void executeTrade(Session session, long book, long incoming, long oppositeSide, long level) {
+        int restingHandle = OrderList.getFirst(level);
         long resting = orders.getAddress(restingHandle);
         Session restingSession = state.getSession(Order.getSession(resting));
         int price = Order.getPrice(resting);
         int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(resting));
         long matchId = state.assignMatchId();
 
-        state.levels.reduceOrder(oppositeSide, resting, quantity);
+        state.levels.reduceOrder(oppositeSide, BookSide.getBestKey(oppositeSide), level, resting, quantity);
         Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
         Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
         Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);

@@ -80,11 +80,13 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         // LogRecord.forEachInput has many callers, so the JIT compiler would not inline its handler.
         DirectBuffer buffer = entry.getBuffer();
         int endOffset = entry.getPayloadOffset() + entry.getPayloadLength();
-        for (int offset = entry.getPayloadOffset(); offset < endOffset; offset += entryInput.getLength()) {
+        int offset = requests.addConsecutive(buffer, entry.getPayloadOffset(), endOffset);
+        while (offset < endOffset) {
             queueOrApplyInput(entryInput.wrap(buffer, offset));
             if (entryInput.getType() != OrderInputDecoder.TEMPLATE_ID) {
                 controlInputListener.onInput(entry.getTimestampNs(), entryInput);
             }
+            offset = requests.addConsecutive(buffer, offset + entryInput.getLength(), endOffset);
         }
         requests.flush();
     }

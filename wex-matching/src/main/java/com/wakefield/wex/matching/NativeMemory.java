@@ -7,11 +7,14 @@ import org.agrona.collections.LongArrayList;
 /** Owns the native memory of one engine. Blocks are never freed one by one: their users recycle them. */
 final class NativeMemory implements AutoCloseable {
     private static final long ALIGNMENT = BitUtil.CACHE_LINE_LENGTH;
+    private static final long SLAB_BYTES = 4096;
 
     private final LongArrayList allocations = new LongArrayList();
     private long allocatedBytes;
     private long reservedAddress;
     private long reservedBytes;
+    private long slabAddress;
+    private long slabFreeBytes;
 
     /** Returns the address of an uninitialized block that starts on a cache line. */
     long allocate(long lengthBytes) {
@@ -23,6 +26,19 @@ final class NativeMemory implements AutoCloseable {
         reservedAddress += alignedBytes;
         reservedBytes -= alignedBytes;
         return address;
+    }
+
+    /** Like {@link #allocate}, but small blocks share cache lines. {@code lengthBytes} must be a multiple of 8. */
+    long allocatePacked(long lengthBytes) {
+        if (lengthBytes >= ALIGNMENT) {
+            return allocate(lengthBytes);
+        }
+        if (lengthBytes > slabFreeBytes) {
+            slabAddress = allocate(SLAB_BYTES);
+            slabFreeBytes = SLAB_BYTES;
+        }
+        slabFreeBytes -= lengthBytes;
+        return slabAddress + slabFreeBytes;
     }
 
     /** Takes the page faults of the next {@code lengthBytes} of blocks now. */

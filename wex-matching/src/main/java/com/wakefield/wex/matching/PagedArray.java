@@ -1,6 +1,6 @@
 package com.wakefield.wex.matching;
 
-import java.util.Arrays;
+import org.agrona.UnsafeApi;
 
 /** An array of fixed-size elements in native memory. It grows by a page at a time, so no element ever moves. */
 class PagedArray {
@@ -10,8 +10,11 @@ class PagedArray {
     private final NativeMemory memory;
     private final long elementBytes;
 
-    /** Each page's address minus the offset of its first element, which saves masking the index on every access. */
-    private long[] pageBases = new long[1];
+    /**
+     * The address of a table with each page's address minus the offset of its first element, which saves masking the
+     * index on every access. A Java array would add a bounds check to each of a request's ten lookups.
+     */
+    private long pageBases;
 
     private int pageCount;
 
@@ -20,19 +23,26 @@ class PagedArray {
         this.elementBytes = elementBytes;
     }
 
+    /** Returns the address of the element at {@code index}, which must be addressable. */
     final long getAddress(int index) {
-        return pageBases[index >>> PAGE_SHIFT] + index * elementBytes;
+        return UnsafeApi.getLong(getPageSlot(index >>> PAGE_SHIFT)) + index * elementBytes;
     }
 
     /** Makes the elements up to {@code index} addressable. New elements are uninitialized. */
     final void extendTo(int index) {
         while (index >>> PAGE_SHIFT >= pageCount) {
-            if (pageCount == pageBases.length) {
-                pageBases = Arrays.copyOf(pageBases, pageCount * 2);
+            if (Integer.bitCount(pageCount) <= 1) {
+                long table = memory.allocate(Math.max(1, 2L * pageCount) * Long.BYTES);
+                UnsafeApi.copyMemory(pageBases, table, (long) pageCount * Long.BYTES);
+                pageBases = table;
             }
             long pageBytes = ELEMENTS_PER_PAGE * elementBytes;
-            pageBases[pageCount] = memory.allocate(pageBytes) - pageCount * pageBytes;
+            UnsafeApi.putLong(getPageSlot(pageCount), memory.allocate(pageBytes) - pageCount * pageBytes);
             pageCount++;
         }
+    }
+
+    private long getPageSlot(long pageIndex) {
+        return pageBases + pageIndex * Long.BYTES;
     }
 }

@@ -26,6 +26,7 @@ final class PriceLevels {
     private final NativeMemory memory;
     private final RecordPool orders;
     private final PriceTrie trie;
+    private final long[] prefetchedLevels = new long[SweepPrefetcher.LEVELS_PER_BATCH];
     private int newWindowCapacity;
 
     PriceLevels(NativeMemory memory, RecordPool orders, PriceTrie trie) {
@@ -50,7 +51,11 @@ final class PriceLevels {
 
     /** Returns the handle of the order with the highest priority. The side must not be empty. */
     int getFirstOrder(long side) {
-        return OrderList.getFirst(getLevel(side, BookSide.getBestKey(side)));
+        return OrderList.getFirst(getBestLevel(side));
+    }
+
+    long getBestLevel(long side) {
+        return getLevel(side, BookSide.getBestKey(side));
     }
 
     /** Returns the handle of the order after {@code order} in priority, or {@code NULL} past {@code limitKey}. */
@@ -66,7 +71,11 @@ final class PriceLevels {
     /** Returns the key at which the levels add up to {@code quantity}, or {@code NO_KEY} if past {@code limitKey}. */
     int findFillKey(long side, int limitKey, int quantity) {
         long missingQuantity = quantity;
+        int levelCount = 0;
         for (int key = BookSide.getBestKey(side); key <= limitKey; key = findNextKey(side, key)) {
+            if (SweepPrefetcher.isBatchDue(levelCount++)) {
+                trie.prefetchLevels(BookSide.getRootSlot(side), key, prefetchedLevels, 0);
+            }
             missingQuantity -= Level.getQuantity(getLevel(side, key));
             if (missingQuantity <= 0) {
                 return key;
@@ -94,7 +103,11 @@ final class PriceLevels {
     /** Takes {@code quantity} shares from an order. If none are left, the order leaves its side. */
     void reduceOrder(long side, long order, int quantity) {
         int key = BookSide.toKey(side, Order.getPrice(order));
-        long level = getLevel(side, key);
+        reduceOrder(side, key, getLevel(side, key), order, quantity);
+    }
+
+    /** Like {@link #reduceOrder(long, long, int)}, for a caller that already has the order's level. */
+    void reduceOrder(long side, int key, long level, long order, int quantity) {
         int openQuantity = Order.getOpenQuantity(order) - quantity;
         Order.setOpenQuantity(order, openQuantity);
         Level.addQuantity(level, -quantity);
@@ -139,11 +152,16 @@ final class PriceLevels {
         long window = BookSide.getWindow(side);
         if (LevelWindow.coversKey(window, key)) {
             LevelWindow.updateOccupancy(window, key, orderCount);
+            if (key == BookSide.getBestKey(side) && orderCount == 0) {
+                BookSide.setBestKey(side, findNextKey(side, key));
+            }
         } else if (orderCount == 0) {
-            trie.removeLevel(BookSide.getRootSlot(side), key);
-        }
-        if (key == BookSide.getBestKey(side) && orderCount == 0) {
-            BookSide.setBestKey(side, findNextKey(side, key));
+            int siblings = trie.removeLevel(BookSide.getRootSlot(side), key);
+            if (key == BookSide.getBestKey(side)) {
+                // The successor of the trie's lowest level is among its siblings, which saves a search from the root.
+                BookSide.setBestKey(
+                        side, Math.min(trie.getLowestKey(siblings), LevelWindow.findCeilingKey(window, key)));
+            }
         }
     }
 

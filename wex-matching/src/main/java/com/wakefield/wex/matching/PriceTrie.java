@@ -35,6 +35,9 @@ final class PriceTrie {
     private final RecordPool nodes;
     private final RecordPool levels;
 
+    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+    private int loadedSum;
+
     PriceTrie(NativeMemory memory) {
         nodes = new RecordPool(memory, NODE_BYTES);
         levels = new RecordPool(memory, Level.BYTES);
@@ -59,7 +62,7 @@ final class PriceTrie {
         for (int height = getHeight(reference); height > 0; height = getHeight(reference)) {
             long node = getNode(reference);
             int nodeKey = UnsafeApi.getInt(node + KEY_OFFSET);
-            if ((key ^ nodeKey) >>> (height * DIGIT_BITS) != 0) {
+            if (!sharesPrefix(node, height, key)) {
                 return addLevel(addBranch(slot, reference, nodeKey, key), key);
             }
             int digit = getDigit(key, height);
@@ -76,8 +79,8 @@ final class PriceTrie {
         return levelKey == key ? level : addLevel(addBranch(slot, reference, levelKey, key), key);
     }
 
-    /** Removes and frees the level at {@code key}, which must exist. */
-    void removeLevel(long rootSlot, int key) {
+    /** Removes and frees the level at {@code key}, which must exist. Returns a reference to its siblings, or NULL. */
+    int removeLevel(long rootSlot, int key) {
         long parentSlot = rootSlot;
         int parent = NULL;
         long slot = rootSlot;
@@ -91,7 +94,7 @@ final class PriceTrie {
         levels.free(getHandle(reference));
         if (parent == NULL) {
             UnsafeApi.putInt(rootSlot, NULL);
-            return;
+            return NULL;
         }
         long node = getNode(parent);
         int digits = getDigits(node) & ~(1 << getDigit(key, getHeight(parent)));
@@ -100,6 +103,7 @@ final class PriceTrie {
             UnsafeApi.putInt(parentSlot, getFirstChild(node, digits));
             nodes.free(getHandle(parent));
         }
+        return UnsafeApi.getInt(parentSlot);
     }
 
     /** Returns the lowest key that is at least {@code minKey}, or {@link BookSide#NO_KEY}. */
@@ -109,7 +113,7 @@ final class PriceTrie {
         while (getHeight(reference) > 0) {
             long node = getNode(reference);
             int nodeKey = UnsafeApi.getInt(node + KEY_OFFSET);
-            if ((minKey ^ nodeKey) >>> (getHeight(reference) * DIGIT_BITS) != 0) {
+            if (!sharesPrefix(node, getHeight(reference), minKey)) {
                 return getLowestKey(nodeKey > minKey ? reference : successor);
             }
             int higherDigits = getDigits(node) & (-2 << getDigit(minKey, getHeight(reference)));
@@ -121,7 +125,7 @@ final class PriceTrie {
         return getLowestKey(reference != NULL && Level.getKey(getLeaf(reference)) >= minKey ? reference : successor);
     }
 
-    private int getLowestKey(int subtree) {
+    int getLowestKey(int subtree) {
         int reference = subtree;
         while (getHeight(reference) > 0) {
             long node = getNode(reference);
@@ -131,25 +135,46 @@ final class PriceTrie {
     }
 
     /**
-     * Fills {@code addresses} from {@code startCount} with the best levels, without reading them. Returns the new
-     * count.
+     * Fills {@code addresses} from {@code startCount} with the levels from about {@code minKey}, and loads every level
+     * in it. Returns the new count.
      */
-    int collectBestLevels(long rootSlot, long[] addresses, int startCount) {
+    int prefetchLevels(long rootSlot, int minKey, long[] addresses, int startCount) {
         int root = UnsafeApi.getInt(rootSlot);
-        return root == NULL || startCount == addresses.length ? startCount : collectLevels(root, addresses, startCount);
+        int count = root == NULL || startCount == addresses.length
+                ? startCount
+                : collectLevels(root, minKey, addresses, startCount);
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += OrderList.getFirst(addresses[index]) + Level.getKey(addresses[index]);
+        }
+        loadedSum += sum;
+        return count;
     }
 
-    private int collectLevels(int reference, long[] addresses, int startCount) {
+    private int collectLevels(int reference, int minKey, long[] addresses, int startCount) {
         if (getHeight(reference) == 0) {
             addresses[startCount] = getLeaf(reference);
             return startCount + 1;
         }
         long node = getNode(reference);
+        boolean containsMinKey = sharesPrefix(node, getHeight(reference), minKey);
+        int digits = getDigits(node) & (-1 << (containsMinKey ? getDigit(minKey, getHeight(reference)) : 0));
+        loadChildNodes(node, digits);
         int count = startCount;
-        for (int digits = getDigits(node); digits != 0 && count < addresses.length; digits &= digits - 1) {
-            count = collectLevels(getFirstChild(node, digits), addresses, count);
+        for (; digits != 0 && count < addresses.length; digits &= digits - 1) {
+            count = collectLevels(getFirstChild(node, digits), minKey, addresses, count);
         }
         return count;
+    }
+
+    /** Overlaps the child nodes' cache misses, which a depth-first walk would wait for one by one. */
+    private void loadChildNodes(long node, int childDigits) {
+        for (int digits = childDigits; digits != 0; digits &= digits - 1) {
+            int child = getFirstChild(node, digits);
+            if (getHeight(child) > 0) {
+                loadedSum += getDigits(getNode(child)) + UnsafeApi.getByte(getNode(child) + NODE_BYTES - 1);
+            }
+        }
     }
 
     /**
@@ -224,6 +249,10 @@ final class PriceTrie {
 
     private static int getDigit(int key, int height) {
         return (key >>> ((height - 1) * DIGIT_BITS)) & DIGIT_MASK;
+    }
+
+    private static boolean sharesPrefix(long node, int height, int key) {
+        return (key ^ UnsafeApi.getInt(node + KEY_OFFSET)) >>> (height * DIGIT_BITS) == 0;
     }
 
     private static int getDigits(long node) {

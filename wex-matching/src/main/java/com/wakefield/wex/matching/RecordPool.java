@@ -18,6 +18,8 @@ class RecordPool extends PagedArray {
 
     RecordPool(NativeMemory memory, int recordBytes) {
         super(memory, recordBytes);
+        // Branch-free code computes the address of NULL.
+        extendTo(NULL);
     }
 
     /** Returns the handle of an uninitialized record. */

@@ -1,7 +1,6 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -9,7 +8,6 @@ import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
@@ -27,8 +25,6 @@ final class Request {
     static final short MARKET = OrderType.MARKET.value();
     static final short DAY = TimeInForce.DAY.value();
     static final short FOK = TimeInForce.FOK.value();
-
-    private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputDecoder.BLOCK_LENGTH;
 
     int session;
     int loginNumber;
@@ -62,16 +58,12 @@ final class Request {
         return orderType == LIMIT ? BookSide.toKey(oppositeSide, price) : PriceTrie.MAX_KEY;
     }
 
-    /** Reads at the offsets that SBE generates, with one bounds check for the block instead of one for each field. */
-    void decode(Frame input) {
-        if (input.getLength() < FRAME_LENGTH) {
-            throw new ProtocolException(
-                    "OrderInput has length " + input.getLength() + ", expected at least " + FRAME_LENGTH);
-        }
-        DirectBuffer buffer = input.getBuffer();
-        buffer.boundsCheck(input.getOffset(), FRAME_LENGTH);
-        byte[] array = buffer.byteArray();
-        long block = buffer.addressOffset() + input.getOffset() + Frame.HEADER_LENGTH;
+    /**
+     * Decodes the frame at {@code frameAddress} of {@code array}, which is null for native memory. The caller checks
+     * the bounds.
+     */
+    void decode(byte[] array, long frameAddress) {
+        long block = frameAddress + Frame.HEADER_LENGTH;
         session = UnsafeApi.getInt(array, block + OrderInputDecoder.sessionEncodingOffset());
         loginNumber = UnsafeApi.getInt(array, block + OrderInputDecoder.loginNumberEncodingOffset());
         queuedUs = UnsafeApi.getChar(array, block + OrderInputDecoder.queuedUsEncodingOffset());

@@ -3,14 +3,21 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 
 /** Collects consecutive requests, so that their memory is prefetched together, and then applies them in order. */
 final class RequestQueue {
     /** Enough to overlap cache misses, and few enough for the prefetched lines to stay in the first-level cache. */
     static final int CAPACITY = 64;
+
+    private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
+    private static final int FRAME_HEADER =
+            Frame.allocate(new OrderInputEncoder()).getInt(0);
 
     private final Request[] requests = new Request[CAPACITY];
     private final MarketState state;
@@ -30,10 +37,29 @@ final class RequestQueue {
     }
 
     void add(Frame input) {
-        requests[requestCount++].decode(input);
-        if (requestCount == CAPACITY) {
-            flush();
+        if (input.getLength() < FRAME_LENGTH) {
+            throw new ProtocolException(
+                    "OrderInput has length " + input.getLength() + ", expected at least " + FRAME_LENGTH);
         }
+        DirectBuffer buffer = input.getBuffer();
+        buffer.boundsCheck(input.getOffset(), FRAME_LENGTH);
+        addRequest(buffer.byteArray(), buffer.addressOffset() + input.getOffset());
+    }
+
+    /**
+     * Adds the consecutive {@code OrderInput} frames from {@code startOffset}, and returns the offset after them. The
+     * stride is a constant instead of each frame's length, so that the cache misses of the frames overlap.
+     */
+    int addConsecutive(DirectBuffer buffer, int startOffset, int endOffset) {
+        buffer.boundsCheck(startOffset, endOffset - startOffset);
+        byte[] array = buffer.byteArray();
+        long address = buffer.addressOffset();
+        int offset = startOffset;
+        while (endOffset - offset >= FRAME_LENGTH && UnsafeApi.getInt(array, address + offset) == FRAME_HEADER) {
+            addRequest(array, address + offset);
+            offset += FRAME_LENGTH;
+        }
+        return offset;
     }
 
     void flush() {
@@ -47,6 +73,13 @@ final class RequestQueue {
         }
         requestCount = 0;
         reports.flush();
+    }
+
+    private void addRequest(byte[] array, long frameAddress) {
+        requests[requestCount++].decode(array, frameAddress);
+        if (requestCount == CAPACITY) {
+            flush();
+        }
     }
 
     private void applyRequest(Request request) {

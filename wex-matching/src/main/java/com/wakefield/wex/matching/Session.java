@@ -78,7 +78,7 @@ final class Session {
         long oldBytes = (long) orderListCount * OrderList.HEADER_BYTES;
         orderListCount = Math.max(symbolCount, orderListCount * 2);
         long newBytes = (long) orderListCount * OrderList.HEADER_BYTES;
-        long newLists = memory.allocate(newBytes);
+        long newLists = memory.allocatePacked(newBytes);
         UnsafeApi.copyMemory(orderLists, newLists, oldBytes);
         UnsafeApi.setMemory(newLists + oldBytes, newBytes - oldBytes, (byte) 0);
         orderLists = newLists;

@@ -2,7 +2,8 @@ package com.wakefield.wex.matching;
 
 /** Loads the next levels of a long sweep and their first orders, in rounds like those of {@link RequestPrefetcher}. */
 final class SweepPrefetcher {
-    private static final int LEVELS_PER_BATCH = 32;
+    static final int LEVELS_PER_BATCH = 32;
+
     private static final int MAX_ADDRESSES_PER_LEVEL = 5;
 
     /** Most orders are done within this many trades, and gain nothing from looking ahead. */
@@ -17,10 +18,14 @@ final class SweepPrefetcher {
         loads = new PrefetchQueue(state, LEVELS_PER_BATCH * MAX_ADDRESSES_PER_LEVEL);
     }
 
+    static boolean isBatchDue(int tradeCount) {
+        return tradeCount % LEVELS_PER_BATCH == MIN_TRADE_COUNT;
+    }
+
     /** Prefetches a batch of {@code side} if one is due after the incoming order's first {@code tradeCount} trades. */
     void prefetchLevels(long side, int tradeCount) {
-        if (tradeCount % LEVELS_PER_BATCH == MIN_TRADE_COUNT) {
-            prefetchBatch(state.trie.collectBestLevels(BookSide.getRootSlot(side), levels, collectWindowLevels(side)));
+        if (isBatchDue(tradeCount)) {
+            prefetchBatch(state.trie.prefetchLevels(BookSide.getRootSlot(side), 0, levels, collectWindowLevels(side)));
         }
     }
 
@@ -37,10 +42,8 @@ final class SweepPrefetcher {
 
     private void prefetchBatch(int levelCount) {
         for (int index = 0; index < levelCount; index++) {
-            loads.addOrderLink(levels[index] + OrderList.FIRST_OFFSET);
-            loads.addAddress(levels[index] + Level.BYTES - 1);
+            loads.addOrder(OrderList.getFirst(levels[index]));
         }
-        loads.flush();
         loads.flush();
         for (int index = 0; index < levelCount; index++) {
             loads.addFilledOrder(state.orders.getAddress(OrderList.getFirst(levels[index])));

@@ -1,12 +1,9 @@
 package com.wakefield.wex.benchmarks.matcher;
 
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
@@ -19,11 +16,11 @@ import java.util.SplittableRandom;
  * Generates an endless flow that holds a {@link Scenario}'s number of resting orders: 8% replaces, 3% marketable IOC
  * orders, and about 46% enters and 43% cancels. Sessions and symbols are uneven, and prices are denser near the spread.
  *
- * <p>A cancel or replace picks uniformly from all open orders, which is the worst case for caches. The generator runs
- * its own engine to learn which orders have filled. Each order keeps its quantity, because exchange-core's move cannot
- * change it. A request's {@code requestId} is its order's number across all sessions, which is that book's order ID.
+ * <p>A cancel or replace picks uniformly from all open orders, which is the worst case for caches. Each order keeps its
+ * quantity, because exchange-core's move cannot change it. A request's {@code requestId} is its order's number across
+ * all sessions, which is that book's order ID.
  */
-final class CommandGenerator implements AutoCloseable {
+final class CommandGenerator {
     static final int SESSION_COUNT = 600;
 
     private static final int MIDDLE_PRICE = 500 * Prices.UNITS_PER_DOLLAR;
@@ -35,9 +32,8 @@ final class CommandGenerator implements AutoCloseable {
 
     private final Scenario scenario;
     private final SplittableRandom random;
-    private final MatchingEngine engine = new MatchingEngine(this::onReport);
-    private final InputSource source = new InputSource(this::onCandidate);
-    private final InputHandler consumer;
+    private final MatchingEngine engine;
+    private final InputSource source;
     private final long[] lastOrderIds = new long[SESSION_COUNT + 1];
     private final List<EnteredOrder> orders = new ArrayList<>();
 
@@ -45,41 +41,28 @@ final class CommandGenerator implements AutoCloseable {
     private int orderCount;
 
     private long lastOrderNumber;
-    private long commandCount;
-    private boolean isTargetClosed;
 
-    CommandGenerator(Scenario scenario, long seed, InputHandler consumer) {
+    /** {@code consumer} must apply the commands to {@code engine}, at once or in small batches. */
+    CommandGenerator(Scenario scenario, long seed, MatchingEngine engine, InputHandler consumer) {
         this.scenario = scenario;
-        this.consumer = consumer;
+        this.engine = engine;
+        source = new InputSource(consumer);
         random = new SplittableRandom(seed);
-        InputSource.openMarket(engine, scenario.symbolCount, SESSION_COUNT);
     }
 
-    MatchingEngine getEngine() {
-        return engine;
-    }
-
-    /** Passes {@code count} commands to the consumer. No order is canceled until the books are nearly full. */
-    void generateCommands(long count) {
-        long endCount = commandCount + count;
-        while (commandCount < endCount) {
-            int percent = random.nextInt(100);
-            if (percent < MARKETABLE_PERCENT) {
-                enterOrder(TimeInForce.IOC);
-            } else if (percent < MARKETABLE_PERCENT + REPLACE_PERCENT && orderCount > 0) {
-                replaceOrder();
-            } else if (engine.getRestingOrderCount() < scenario.restingOrderCount + random.nextInt(-100, 100)) {
-                enterOrder(TimeInForce.DAY);
-                orderCount++;
-            } else {
-                cancelOrder();
-            }
+    /** Passes one command to the consumer. No order is canceled until the books are nearly full. */
+    void generateCommand() {
+        int percent = random.nextInt(100);
+        if (percent < MARKETABLE_PERCENT) {
+            enterOrder(TimeInForce.IOC);
+        } else if (percent < MARKETABLE_PERCENT + REPLACE_PERCENT && orderCount > 0) {
+            replaceOrder();
+        } else if (engine.getRestingOrderCount() < scenario.restingOrderCount + random.nextInt(-100, 100)) {
+            enterOrder(TimeInForce.DAY);
+            orderCount++;
+        } else {
+            cancelOrder();
         }
-    }
-
-    @Override
-    public void close() {
-        engine.close();
     }
 
     private void enterOrder(TimeInForce timeInForce) {
@@ -126,18 +109,6 @@ final class CommandGenerator implements AutoCloseable {
 
     private RequestEncoder beginRequest(Action action, EnteredOrder order) {
         return source.beginRequest(order.session, action, order.symbol).requestId(order.number);
-    }
-
-    private void onCandidate(long timestampNs, Frame input) {
-        engine.onInput(timestampNs, input);
-        if (!isTargetClosed) {
-            consumer.onInput(timestampNs, input);
-            commandCount++;
-        }
-    }
-
-    private void onReport(ReportDecoder report) {
-        isTargetClosed = report.reportType() == ReportType.NOT_OPEN;
     }
 
     /** Leaves gaps, as a session's orders in other partitions do. */

@@ -74,9 +74,14 @@ public final class ExtremeCases implements Runnable {
             market.enterOrders(ORDER_COUNT, 1, index -> random.nextInt(200));
             market.measureInputs("mass cancel of 1M orders, per step", market::cancelAllOrders);
         }
+        measureSweeps("sweep of 5,000 levels", TimeInForce.IOC);
+        measureSweeps("fill-or-kill sweep of 5,000 levels", TimeInForce.FOK);
+    }
+
+    private void measureSweeps(String name, TimeInForce timeInForce) {
         try (Market market = new Market(1, 600)) {
             market.enterOrders(ORDER_COUNT, 1, index -> random.nextInt(TICK_COUNT));
-            market.measureInputs("sweep of 5,000 levels", market::sweepAllOrders);
+            market.measureInputs(name, () -> market.sweepAllOrders(timeInForce));
         }
     }
 
@@ -155,14 +160,14 @@ public final class ExtremeCases implements Runnable {
             }
         }
 
-        void sweepAllOrders() {
+        void sweepAllOrders(TimeInForce timeInForce) {
             while (engine.getRestingOrderCount() > 0) {
                 source.beginRequest(1, Action.ENTER, 1)
                         .orderId(++orderId)
                         .side(Side.BUY)
                         .quantity(SWEPT_LEVEL_COUNT)
                         .price(Prices.MAX_PRICE)
-                        .timeInForce(TimeInForce.IOC);
+                        .timeInForce(timeInForce);
                 source.sendRequest();
             }
         }

@@ -57,14 +57,14 @@ public class MatcherBenchmark {
         public long seed;
 
         Contender contender;
-        private CommandGenerator generator;
+        private FilteredCommands generator;
 
         abstract Contender createContender();
 
         @Setup(Level.Trial)
         public void fillBooks() {
             contender = createContender();
-            generator = new CommandGenerator(scenario, seed, contender);
+            generator = new FilteredCommands(scenario, seed, contender);
             for (int count = 0; count < 3 * scenario.restingOrderCount; count += Contender.BATCH_SIZE) {
                 generateBatch();
                 contender.executeBatch();

@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
         description = "Runs a trading day's messages through the matcher and prints its memory use.")
 public final class TradingDayRun implements Runnable {
     private static final int SAMPLE_COUNT = 20;
+    private static final int INPUTS_PER_ENTRY = 64;
 
     @Option(names = "--messages", description = "Number of messages.")
     private long messageCount = 3_500_000_000L;
@@ -31,11 +32,12 @@ public final class TradingDayRun implements Runnable {
     @Override
     public void run() {
         long messagesPerSample = messageCount / SAMPLE_COUNT;
-        try (CommandGenerator generator = new CommandGenerator(scenario, seed, (timestampNs, input) -> {})) {
-            MatchingEngine engine = generator.getEngine();
+        try (WexContender matcher = new WexContender(scenario, INPUTS_PER_ENTRY)) {
+            MatchingEngine engine = matcher.getEngine();
+            CommandGenerator generator = new CommandGenerator(scenario, seed, engine, matcher);
             System.out.println("      messages  resting orders  native bytes  heap bytes, the generator's included");
             for (int sample = 1; sample <= SAMPLE_COUNT; sample++) {
-                generator.generateCommands(messagesPerSample);
+                runMessages(generator, matcher, messagesPerSample);
                 System.gc();
                 System.out.printf(
                         "%,14d %,15d %,13d %,11d%n",
@@ -43,6 +45,15 @@ public final class TradingDayRun implements Runnable {
                         engine.getRestingOrderCount(),
                         engine.getNativeMemoryBytes(),
                         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+            }
+        }
+    }
+
+    private static void runMessages(CommandGenerator generator, WexContender matcher, long count) {
+        for (long remaining = count - 1; remaining >= 0; remaining--) {
+            generator.generateCommand();
+            if (remaining % INPUTS_PER_ENTRY == 0) {
+                matcher.executeBatch();
             }
         }
     }

@@ -31,6 +31,10 @@ final class WexContender implements Contender {
         InputSource.openMarket(engine, scenario.symbolCount, CommandGenerator.SESSION_COUNT);
     }
 
+    MatchingEngine getEngine() {
+        return engine;
+    }
+
     @Override
     public void onInput(long timestampNs, Frame input) {
         if (inputCount++ % inputsPerEntry == 0) {
