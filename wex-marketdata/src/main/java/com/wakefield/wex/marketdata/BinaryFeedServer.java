@@ -143,8 +143,7 @@ final class BinaryFeedServer implements Acceptor {
         for (int index = firstCheckedIndex; index < clients.size(); index += HEARTBEAT_CHECK_STRIDE) {
             Client client = clients.get(index);
             if (loop.getNowNs() >= client.heartbeatDueNs) {
-                client.connection.append(heartbeatEncoder);
-                client.postponeHeartbeat();
+                client.sendUpdatesOrHeartbeat();
             }
         }
         if (!clients.isEmpty()) {
@@ -224,6 +223,16 @@ final class BinaryFeedServer implements Acceptor {
                     .tradingDay(tradingDay)
                     .ready(Booleans.encode(readiness == Readiness.READY));
             postponeHeartbeat();
+        }
+
+        private void sendUpdatesOrHeartbeat() {
+            if (session != null) {
+                session.runOverdueRound();
+            }
+            if (loop.getNowNs() >= heartbeatDueNs) {
+                connection.append(heartbeatEncoder);
+                postponeHeartbeat();
+            }
         }
 
         private void postponeHeartbeat() {

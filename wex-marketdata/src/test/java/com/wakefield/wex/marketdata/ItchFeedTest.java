@@ -139,7 +139,9 @@ class ItchFeedTest {
     @Test
     void shouldDisconnectInsteadOfServingADamagedBlock() {
         feed.tradeFor(3_000);
+        feed.getProcess(PUBLISHER).crash();
         feed.getDisk(PUBLISHER).flipBit("itch.log", 500, 0);
+        feed.startNode(PUBLISHER);
 
         Reader reader = logIn(PUBLISHER, Service.ITCH, 1);
         feed.waitUntil(reader.connection::isClosed);

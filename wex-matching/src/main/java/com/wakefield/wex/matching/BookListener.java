@@ -6,22 +6,24 @@ import com.wakefield.wex.protocol.codec.Side;
 /**
  * Receives each change of the resting orders. The order methods correspond to the Nasdaq ITCH messages A, E, X, D and
  * U. A replace that trades is a deletion, then executions, then an addition if a remainder rests.
+ *
+ * <p>{@code listingIndex} is the index in {@link MatchingEngine#getBooks()}. Passing the book would cost a cache miss.
  */
 public interface BookListener {
     /** An order starts to rest, with the {@code quantity} that its trades on arrival left open. */
-    void onOrderAdded(OrderBook book, long exchangeOrderId, Side side, int price, int quantity);
+    void onOrderAdded(int listingIndex, long exchangeOrderId, Side side, int price, int quantity);
 
     /** A resting order traded {@code quantity} shares. If none are left it is gone, with no further call. */
-    void onOrderExecuted(OrderBook book, long exchangeOrderId, int price, int quantity, long matchId);
+    void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId);
 
     /** An order lost {@code canceledQuantity} shares, at least one but not all, and keeps its priority. */
-    void onOrderReduced(OrderBook book, long exchangeOrderId, int canceledQuantity);
+    void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity);
 
     /** All open shares of an order were removed. */
-    void onOrderDeleted(OrderBook book, long exchangeOrderId);
+    void onOrderDeleted(int listingIndex, long exchangeOrderId);
 
     /** An order lost its priority without trading, and rests under a new ID with {@code quantity} shares open. */
-    void onOrderReplaced(OrderBook book, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity);
+    void onOrderReplaced(int listingIndex, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity);
 
     /** {@link OrderBook#getStatus()} has changed. That is an event of the symbol, with its own sequence number. */
     default void onStatusChanged(OrderBook book) {}

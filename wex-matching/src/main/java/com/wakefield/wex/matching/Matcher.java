@@ -162,7 +162,7 @@ final class Matcher {
             state.levels.addOrder(side, handle, order, price);
             if (bookListener != null) {
                 bookListener.onOrderReplaced(
-                        getBookView(order),
+                        Order.getListingIndex(order),
                         previousExchangeOrderId,
                         Order.getExchangeOrderId(order),
                         price,
@@ -171,7 +171,7 @@ final class Matcher {
             return;
         }
         if (bookListener != null) {
-            bookListener.onOrderDeleted(getBookView(order), previousExchangeOrderId);
+            bookListener.onOrderDeleted(Order.getListingIndex(order), previousExchangeOrderId);
         }
         matchOrder(session, book, order, price, BookSide.toKey(oppositeSide, price));
         if (Order.getOpenQuantity(order) > 0) {
@@ -235,7 +235,7 @@ final class Matcher {
         reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED);
         if (bookListener != null) {
             bookListener.onOrderExecuted(
-                    getBookView(resting), Order.getExchangeOrderId(resting), price, quantity, matchId);
+                    Order.getListingIndex(resting), Order.getExchangeOrderId(resting), price, quantity, matchId);
         }
         releaseIfClosed(restingSession, restingHandle, resting);
     }
@@ -249,7 +249,7 @@ final class Matcher {
     private void publishAddition(long order, int price) {
         if (bookListener != null) {
             bookListener.onOrderAdded(
-                    getBookView(order),
+                    Order.getListingIndex(order),
                     Order.getExchangeOrderId(order),
                     Side.get(Order.getSide(order)),
                     price,
@@ -262,9 +262,10 @@ final class Matcher {
             return;
         }
         if (Order.getOpenQuantity(order) == 0) {
-            bookListener.onOrderDeleted(getBookView(order), Order.getExchangeOrderId(order));
+            bookListener.onOrderDeleted(Order.getListingIndex(order), Order.getExchangeOrderId(order));
         } else {
-            bookListener.onOrderReduced(getBookView(order), Order.getExchangeOrderId(order), canceledQuantity);
+            bookListener.onOrderReduced(
+                    Order.getListingIndex(order), Order.getExchangeOrderId(order), canceledQuantity);
         }
     }
 

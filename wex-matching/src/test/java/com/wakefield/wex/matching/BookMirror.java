@@ -13,10 +13,10 @@ final class BookMirror implements BookListener {
     private final Map<Long, MirroredOrder> orders = new LinkedHashMap<>();
 
     /** Returns the exchange order ID, price and quantity of each order, in priority order. */
-    List<List<Number>> getOrders(long symbol, Side side) {
+    List<List<Number>> getOrders(int listingIndex, Side side) {
         return orders.entrySet().stream()
-                .filter(entry ->
-                        entry.getValue().symbol() == symbol && entry.getValue().side() == side)
+                .filter(entry -> entry.getValue().listingIndex() == listingIndex
+                        && entry.getValue().side() == side)
                 .sorted(Comparator.comparingInt(entry -> entry.getValue().price() * (side == Side.BUY ? -1 : 1)))
                 .map(entry -> List.<Number>of(
                         entry.getKey(),
@@ -26,36 +26,36 @@ final class BookMirror implements BookListener {
     }
 
     @Override
-    public void onOrderAdded(OrderBook book, long exchangeOrderId, Side side, int price, int quantity) {
-        assertThat(orders.put(exchangeOrderId, new MirroredOrder(book.getSymbol(), side, price, quantity)))
+    public void onOrderAdded(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
+        assertThat(orders.put(exchangeOrderId, new MirroredOrder(listingIndex, side, price, quantity)))
                 .isNull();
     }
 
     @Override
-    public void onOrderExecuted(OrderBook book, long exchangeOrderId, int price, int quantity, long matchId) {
-        onOrderReduced(book, exchangeOrderId, quantity);
+    public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+        onOrderReduced(listingIndex, exchangeOrderId, quantity);
         if (orders.get(exchangeOrderId).quantity() == 0) {
             orders.remove(exchangeOrderId);
         }
     }
 
     @Override
-    public void onOrderReduced(OrderBook book, long exchangeOrderId, int canceledQuantity) {
+    public void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity) {
         orders.compute(
                 exchangeOrderId,
                 (id, order) -> new MirroredOrder(
-                        order.symbol(), order.side(), order.price(), order.quantity() - canceledQuantity));
+                        order.listingIndex(), order.side(), order.price(), order.quantity() - canceledQuantity));
     }
 
     @Override
-    public void onOrderDeleted(OrderBook book, long exchangeOrderId) {
+    public void onOrderDeleted(int listingIndex, long exchangeOrderId) {
         assertThat(orders.remove(exchangeOrderId)).isNotNull();
     }
 
     @Override
-    public void onOrderReplaced(OrderBook book, long previousId, long exchangeOrderId, int price, int quantity) {
-        onOrderAdded(book, exchangeOrderId, orders.remove(previousId).side(), price, quantity);
+    public void onOrderReplaced(int listingIndex, long previousId, long exchangeOrderId, int price, int quantity) {
+        onOrderAdded(listingIndex, exchangeOrderId, orders.remove(previousId).side(), price, quantity);
     }
 
-    private record MirroredOrder(long symbol, Side side, int price, int quantity) {}
+    private record MirroredOrder(int listingIndex, Side side, int price, int quantity) {}
 }

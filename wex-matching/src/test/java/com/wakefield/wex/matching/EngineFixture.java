@@ -139,27 +139,27 @@ abstract class EngineFixture {
         }
 
         @Override
-        public void onOrderAdded(OrderBook book, long exchangeOrderId, Side side, int price, int quantity) {
+        public void onOrderAdded(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
             bookChanges.add("added " + exchangeOrderId + " " + side + " " + describeTerms(quantity, price));
         }
 
         @Override
-        public void onOrderExecuted(OrderBook book, long exchangeOrderId, int price, int quantity, long matchId) {
+        public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
             bookChanges.add("executed " + exchangeOrderId + " " + describeTerms(quantity, price) + " match=" + matchId);
         }
 
         @Override
-        public void onOrderReduced(OrderBook book, long exchangeOrderId, int canceledQuantity) {
+        public void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity) {
             bookChanges.add("reduced " + exchangeOrderId + " by " + canceledQuantity);
         }
 
         @Override
-        public void onOrderDeleted(OrderBook book, long exchangeOrderId) {
+        public void onOrderDeleted(int listingIndex, long exchangeOrderId) {
             bookChanges.add("deleted " + exchangeOrderId);
         }
 
         @Override
-        public void onOrderReplaced(OrderBook book, long previousId, long exchangeOrderId, int price, int quantity) {
+        public void onOrderReplaced(int listingIndex, long previousId, long exchangeOrderId, int price, int quantity) {
             bookChanges.add(
                     "replaced " + previousId + " with " + exchangeOrderId + " " + describeTerms(quantity, price));
         }

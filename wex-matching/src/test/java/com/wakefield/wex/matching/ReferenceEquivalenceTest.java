@@ -149,7 +149,7 @@ class ReferenceEquivalenceTest {
                 for (Side side : List.of(Side.BUY, Side.SELL)) {
                     List<List<Number>> orders = new ArrayList<>();
                     book.forEachOrder(side, (id, price, quantity) -> orders.add(List.of(id, price, quantity)));
-                    assertThat(orders).isEqualTo(mirror.getOrders(book.getSymbol(), side));
+                    assertThat(orders).isEqualTo(mirror.getOrders(book.getListingIndex(), side));
 
                     List<List<Number>> levels = new ArrayList<>();
                     book.forEachLevel(

@@ -60,6 +60,7 @@ final class RoundScheduler {
         private final Schedule schedule;
         private final List<SubscriberSession> sessions = new ArrayList<>();
         private final Timer timer = loop.createTimer(this::onDue);
+        private boolean overdue;
 
         @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
         private long loadedSum;
@@ -78,6 +79,11 @@ final class RoundScheduler {
             }
         }
 
+        /** Returns whether the round is waiting behind those of other groups. */
+        boolean isOverdue() {
+            return overdue;
+        }
+
         private void scheduleRound() {
             long intervalNs = Math.max(1, MILLISECONDS.toNanos(schedule.intervalMs()));
             timer.schedule(
@@ -85,6 +91,7 @@ final class RoundScheduler {
         }
 
         private void onDue() {
+            overdue = true;
             dueGroups.add(this);
             if (!roundTimer.isScheduled()) {
                 runNextRound();
@@ -92,6 +99,7 @@ final class RoundScheduler {
         }
 
         private void runRound() {
+            overdue = false;
             idleGroups.add(this);
             for (int index = 0; index < sessions.size(); index++) {
                 loadedSum += sessions.get(index).loadState();

@@ -37,6 +37,7 @@ public final class SubscriberSession {
     private int nextRow;
     private int roundRemainingCount;
     private boolean imageScanDue;
+    private boolean ranRoundEarly;
 
     SubscriberSession(
             EventLoop loop, Conflator conflator, Conflation conflation, EncodingCache encodings, UpdateSink sink) {
@@ -95,6 +96,15 @@ public final class SubscriberSession {
         }
     }
 
+    /** Runs the next round now if it is overdue, so that an overloaded node does not spend its writes on heartbeats. */
+    public void runOverdueRound() {
+        if (roundGroup.isOverdue()) {
+            ranRoundEarly = false;
+            startRound();
+            ranRoundEarly = true;
+        }
+    }
+
     public void close() {
         unsubscribe(Symbols.ALL);
         roundGroup.removeSession(this);
@@ -114,6 +124,11 @@ public final class SubscriberSession {
     }
 
     void startRound() {
+        if (ranRoundEarly) {
+            ranRoundEarly = false;
+            conflator.getScheduler().scheduleRounds();
+            return;
+        }
         roundRemainingCount = subscriptions.getRowCount();
         continueRound();
     }

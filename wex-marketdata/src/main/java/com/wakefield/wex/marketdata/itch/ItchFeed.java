@@ -7,6 +7,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
@@ -30,14 +31,15 @@ public final class ItchFeed implements AutoCloseable {
     private final InputHandler controlInputListener = (timestampNs, input) -> announceReferenceData();
     private int announcedTradingDay;
     private int announcedBookCount;
+    private boolean announcedOpen = true;
     private boolean current;
 
     /** Creates the feed of {@code engine}, whose every entry must from now on go through {@link #applyEntry}. */
     public ItchFeed(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node, MatchingEngine engine) {
         this.engine = engine;
-        this.log = new ItchLog(disk);
-        this.encoder = new ItchEncoder(log);
-        this.snapshots = new GlimpseSnapshots(loop.getClock(), engine);
+        this.log = new ItchLog(disk, loop.createWorker(node.name() + "-itch"));
+        this.encoder = new ItchEncoder(engine.getBooks(), log);
+        this.snapshots = new GlimpseSnapshots(loop, node.name(), engine, log);
         this.itchServer = new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, this::tryOpenLog);
         this.glimpseServer = new SoupServer(
                 loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, sequence -> tryOpenSnapshot());
@@ -91,6 +93,7 @@ public final class ItchFeed implements AutoCloseable {
         log.resumeAt(position);
         announcedTradingDay = engine.getTradingDay();
         announcedBookCount = engine.getBooks().size();
+        announcedOpen = isInMarketHours();
     }
 
     /** Writes all messages to the file, and returns the position after them. */
@@ -108,10 +111,18 @@ public final class ItchFeed implements AutoCloseable {
         log.close();
     }
 
+    private boolean isInMarketHours() {
+        return engine.getMarketStatus() != MarketStatus.CLOSED;
+    }
+
     private void announceReferenceData() {
         if (announcedTradingDay != engine.getTradingDay()) {
             announcedTradingDay = engine.getTradingDay();
             encoder.writeStartOfDay();
+        }
+        if (announcedOpen != isInMarketHours()) {
+            announcedOpen = !announcedOpen;
+            encoder.writeMarketHours(announcedOpen);
         }
         if (engine.getBooks().size() > ItchEncoder.MAX_SYMBOL_COUNT) {
             throw new IllegalStateException(
@@ -130,6 +141,6 @@ public final class ItchFeed implements AutoCloseable {
     }
 
     private @Nullable PacketCursor tryOpenSnapshot() {
-        return current ? snapshots.openCursor(log.getNextSequence()) : null;
+        return current ? snapshots.openCursor() : null;
     }
 }

@@ -2,14 +2,17 @@ package com.wakefield.wex.marketdata.itch;
 
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The day's sequenced packets, as they go on the wire. The newest block is in memory and the others are in one file.
- * Blocks have a fixed length, so a binary search over the file finds any sequence number and no index is needed.
+ * The day's sequenced packets, as they go on the wire. Full blocks are in one file, which a worker writes, and recent
+ * ones also in memory. Blocks have a fixed length, so a binary search over the file finds any sequence number and no
+ * index is needed.
  *
  * <pre>
  * offset  size  field (big-endian)
@@ -29,7 +32,11 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private static final int END_OFFSET = 16;
     private static final int HEADER_LENGTH = 20;
 
+    private static final int CACHED_BLOCK_COUNT = 64;
+
     private final DiskFile file;
+    private final Worker writer;
+    private final CachedBlock[] cachedBlocks = new CachedBlock[CACHED_BLOCK_COUNT];
     private final ByteBuffer openBlock = ByteBuffer.allocateDirect(BLOCK_LENGTH);
     private final ByteBuffer openBlockView = openBlock.duplicate();
     private final ByteBuffer storedBlock = ByteBuffer.allocateDirect(BLOCK_LENGTH);
@@ -38,8 +45,10 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private long nextSequence = 1;
 
     /** Opens the file. The log is empty unless {@link #resumeAt} keeps some of it. */
-    ItchLog(Disk disk) {
-        file = disk.open(FILE_NAME);
+    ItchLog(Disk disk, Worker writer) {
+        this.file = disk.open(FILE_NAME);
+        this.writer = writer;
+        Arrays.setAll(cachedBlocks, index -> new CachedBlock());
         startBlock();
     }
 
@@ -59,11 +68,13 @@ final class ItchLog implements PacketSink, AutoCloseable {
         startBlock();
     }
 
-    /** Writes the open block to the file, and returns the position after it. */
+    /** Writes all blocks to the file, and returns the position after them. */
     ItchPosition flush() {
         if (openBlock.position() > HEADER_LENGTH) {
             storeBlock();
         }
+        // Repeating the worker's writes is harmless, and avoids waiting for it.
+        Arrays.stream(cachedBlocks).filter(block -> block.isQueued).forEach(CachedBlock::writeToFile);
         return new ItchPosition(storedBlockCount, nextSequence);
     }
 
@@ -121,7 +132,13 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private void storeBlock() {
         openBlock.putInt(END_OFFSET, openBlock.position());
         openBlock.putInt(0, computeChecksum(openBlock));
-        file.write(openBlock.clear(), storedBlockCount * BLOCK_LENGTH);
+        CachedBlock cachedBlock = getCachedBlock(storedBlockCount);
+        if (cachedBlock.isQueued) {
+            // The worker is behind by the whole cache, so the disk has to slow this thread.
+            file.write(openBlock.clear(), storedBlockCount * BLOCK_LENGTH);
+        } else {
+            cachedBlock.queueOpenBlock();
+        }
         storedBlockCount++;
         startBlock();
     }
@@ -130,6 +147,10 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private ByteBuffer readBlock(long blockIndex) {
         if (blockIndex == storedBlockCount) {
             return openBlockView.limit(openBlock.position());
+        }
+        CachedBlock cachedBlock = getCachedBlock(blockIndex);
+        if (cachedBlock.blockIndex == blockIndex) {
+            return cachedBlock.view.limit(cachedBlock.bytes.getInt(END_OFFSET));
         }
         if (file.read(storedBlock.clear(), blockIndex * BLOCK_LENGTH) != BLOCK_LENGTH
                 || storedBlock.getInt(0) != computeChecksum(storedBlock)
@@ -144,6 +165,29 @@ final class ItchLog implements PacketSink, AutoCloseable {
         checksum.reset();
         checksum.update(block.position(VERSION_OFFSET));
         return (int) checksum.getValue();
+    }
+
+    private CachedBlock getCachedBlock(long blockIndex) {
+        return cachedBlocks[(int) (blockIndex % CACHED_BLOCK_COUNT)];
+    }
+
+    /** A copy of a full block, which does not change while it is queued for the worker. */
+    private final class CachedBlock {
+        private final ByteBuffer bytes = ByteBuffer.allocateDirect(BLOCK_LENGTH);
+        private final ByteBuffer view = bytes.duplicate();
+        private long blockIndex = -1;
+        private boolean isQueued;
+
+        void queueOpenBlock() {
+            bytes.put(0, openBlock, 0, BLOCK_LENGTH);
+            blockIndex = storedBlockCount;
+            isQueued = true;
+            writer.execute(this::writeToFile, () -> isQueued = false);
+        }
+
+        void writeToFile() {
+            file.write(bytes.duplicate(), blockIndex * BLOCK_LENGTH);
+        }
     }
 
     private final class Cursor implements PacketCursor {

@@ -11,4 +11,7 @@ interface PacketCursor {
      * Returns the next whole packets, which are valid until any cursor is used again; none at the end of the stream.
      */
     ByteBuffer readBytes();
+
+    /** Called once, when the reader has gone. */
+    default void close() {}
 }

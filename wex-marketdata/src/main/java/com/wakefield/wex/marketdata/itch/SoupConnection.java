@@ -109,6 +109,9 @@ final class SoupConnection implements ByteConnection.Handler {
     @Override
     public void onClose() {
         checkTimer.cancel();
+        if (cursor != null) {
+            cursor.close();
+        }
         server.removeConnection(this);
     }
 

@@ -33,7 +33,8 @@ import java.util.SplittableRandom;
  * failover of another relay's subscribers would run in the interpreter.
  */
 public final class FeedWarmUp {
-    private static final long DURATION_NS = SECONDS.toNanos(3);
+    private static final int BOOK_COUNT = 300_000;
+    private static final long TIMEOUT_NS = SECONDS.toNanos(6);
 
     private static final int SUBSCRIBER_COUNT = 50;
     private static final int SYMBOLS_PER_SUBSCRIBER = 10;
@@ -73,8 +74,8 @@ public final class FeedWarmUp {
                 new RelayNode(loop, config, relay);
             }
             loop.createTimer(this::replaceSubscriber).scheduleRepeating(RECONNECT_INTERVAL_NS);
-            long endNs = loop.getClock().getMonotonicNs() + DURATION_NS;
-            while (loop.getNowNs() < endNs) {
+            long endNs = loop.getClock().getMonotonicNs() + TIMEOUT_NS;
+            while (bookCount < BOOK_COUNT && loop.getNowNs() < endNs) {
                 journal.sendEntry(loop.getClock().getWallClockNs());
                 loop.runOnce(0);
             }
