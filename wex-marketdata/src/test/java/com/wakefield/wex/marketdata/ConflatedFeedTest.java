@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.client.feed.TradingStatus;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.Credentials;
@@ -113,6 +116,63 @@ class ConflatedFeedTest {
 
         assertThat(first.updateCount).isEqualTo(TestClusters.SYMBOLS.size());
         assertThat(second.updateCount).isEqualTo(TestClusters.SYMBOLS.size());
+    }
+
+    @Test
+    void shouldShowTrueBooksWhileTenLevelSubscribersComeAndGo() {
+        VerifyingSubscriber top = feed.subscribeToAll(0, 1, 0);
+        VerifyingSubscriber deep = feed.startSubscriber(0, 10, 0);
+
+        for (int step = 0; step < 100; step++) {
+            deep.subscribe(ACME);
+            feed.tradeFor(step % 23);
+            deep.process.execute(() -> deep.client.unsubscribe(ACME));
+            feed.tradeFor(step % 7 * 5);
+        }
+        deep.subscribe(ACME);
+
+        feed.waitUntil(() -> top.isCurrent() && deep.isCurrent());
+        assertThat(top.staleCount).isZero();
+    }
+
+    @Test
+    void shouldShowAHaltAndTheClose() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 1, 100);
+
+        feed.partition.appendControlInput(ControlInputs.encodeHalt(ACME, true));
+        feed.waitUntil(subscriber::isCurrent);
+        assertThat(subscriber.client.findBook(ACME).getStatus()).isEqualTo(TradingStatus.HALTED);
+
+        feed.partition.appendControlInput(ControlInputs.encodeMarketHours(false));
+        feed.waitUntil(subscriber::isCurrent);
+        assertThat(subscriber.client.findBook(ACME).getStatus()).isEqualTo(TradingStatus.CLOSED);
+    }
+
+    @Test
+    void shouldServeASymbolThatIsListedDuringTheDay() {
+        long symbol = Symbols.encode("IPO");
+        VerifyingSubscriber subscriberOfAll = feed.subscribeToAll(0, 1, 0);
+        VerifyingSubscriber lateSubscriber = feed.startSubscriber(0, 10, 0);
+
+        feed.partition.appendControlInput(ControlInputs.encodeSymbolRules(symbol, 100_000, 0), symbol);
+        feed.partition.enterOrder(symbol, Side.BUY, 100, 100_000);
+
+        feed.waitUntil(() -> subscriberOfAll.client.findBook(symbol) != null);
+        lateSubscriber.subscribe(symbol);
+        feed.waitUntil(lateSubscriber::isCurrent);
+        assertThat(lateSubscriber.client.findBook(symbol).getBids().getQuantity(0))
+                .isEqualTo(100);
+    }
+
+    @Test
+    void shouldDisconnectASubscriberWhoseAccountIsRemoved() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 1, 0);
+
+        feed.removeAllAccounts();
+        feed.runFor(1_000);
+
+        assertThat(subscriber.errors).startsWith(FeedLimits.ACCOUNT_CHANGED, "unknown username or wrong password");
+        assertThat(feed.getNode("relay-3-0").isReady()).isTrue();
     }
 
     @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.ByteConnection;
@@ -12,7 +14,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +102,78 @@ class ItchFeedTest {
                 .isEqualTo("G%20d".formatted(live.getMessages().size() + 1));
     }
 
+    @Test
+    void shouldBuildALargeSnapshotWhileOrdersChange() {
+        for (int index = 0; index < 15_000; index++) {
+            feed.partition.enterOrder(
+                    TestClusters.SYMBOLS.get(index % TestClusters.SYMBOLS.size()), Side.BUY, 500, 100_000);
+        }
+        feed.runFor(1_000);
+        Reader live = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.runFor(500);
+        int loginSequence = live.getMessages().size() + 1;
+
+        Reader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        for (int elapsedMs = 0; elapsedMs < 100; elapsedMs++) {
+            IntStream.range(0, MockPartition.ENTRIES_PER_MS).forEach(index -> feed.partition.appendRandomOrder());
+            feed.runFor(1);
+        }
+        feed.runFor(500);
+
+        List<String> messages = snapshot.getMessages();
+        int nextSequence =
+                Integer.parseInt(messages.get(messages.size() - 1).substring(1).strip());
+        assertThat(nextSequence).isGreaterThan(loginSequence + 200);
+        assertThat(rebuildOrders(messages))
+                .isEqualTo(rebuildOrders(live.getMessages().subList(0, nextSequence - 1)));
+    }
+
+    @Test
+    void shouldShowHaltsAndTheCloseLiveAndInASnapshot() {
+        Reader live = logIn(PUBLISHER, Service.ITCH, 0);
+        feed.runFor(10);
+
+        feed.partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, true));
+        feed.partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, false));
+        feed.partition.appendControlInput(ControlInputs.encodeMarketHours(false));
+        feed.runFor(10);
+        Reader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        feed.runFor(100);
+
+        assertThat(live.getMessagesWithoutHeaders())
+                .startsWith("H:ACME    H     ", "H:ACME    T     ")
+                .endsWith("S:M")
+                .hasSize(3 + TestClusters.SYMBOLS.size());
+        assertThat(snapshot.getMessagesWithoutHeaders()).containsSubsequence("S:Q", "S:M", "H:ACME    H     ");
+    }
+
+    @Test
+    void shouldDisconnectReadersOnlyIfAnotherPublisherIsCurrent() {
+        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        feed.runFor(10);
+
+        cutOffFromReplicas(PUBLISHER);
+        cutOffFromReplicas(STANDBY);
+        feed.runFor(2_000);
+        assertThat(reader.connection.isClosed()).isFalse();
+
+        feed.simulation.getNetwork().heal();
+        cutOffFromReplicas(PUBLISHER);
+        feed.runFor(2_000);
+        assertThat(reader.packets).last().isEqualTo("+this publisher is not current");
+    }
+
+    @Test
+    void shouldDisconnectAReaderWhoseAccountIsRemoved() {
+        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        feed.runFor(10);
+
+        feed.removeAllAccounts();
+
+        feed.waitUntil(reader.connection::isClosed);
+        assertThat(reader.packets).last().isEqualTo("+" + FeedLimits.ACCOUNT_CHANGED);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "ITCH-1,pASSWORD,270108P000,1,A270108P000",
@@ -149,6 +227,52 @@ class ItchFeedTest {
         assertThat(reader.packets).containsExactly("+this publisher cannot read its stored messages");
     }
 
+    private void cutOffFromReplicas(String publisher) {
+        feed.cluster
+                .getReplicas(0)
+                .forEach(replica -> feed.simulation.getNetwork().partition(publisher, replica.name()));
+    }
+
+    /** Returns the resting orders of each stock locate and price, in time priority. */
+    private static Map<List<Integer>, List<Order>> rebuildOrders(List<String> messages) {
+        Map<Long, Order> orders = new LinkedHashMap<>();
+        for (String text : messages) {
+            ByteBuffer message = ISO_8859_1.encode(text).position(11);
+            switch (text.charAt(0)) {
+                case 'A' ->
+                    orders.put(
+                            message.getLong(11),
+                            new Order(
+                                    message.getShort(1),
+                                    message.getLong(),
+                                    message.get(),
+                                    message.getInt(),
+                                    message.getInt(32)));
+                case 'E', 'X' -> orders.compute(message.getLong(), (id, order) -> order.reduceBy(message.getInt()));
+                case 'D' -> orders.remove(message.getLong());
+                case 'U' -> {
+                    Order replaced = orders.remove(message.getLong());
+                    orders.put(
+                            message.getLong(19),
+                            new Order(
+                                    replaced.locate(),
+                                    message.getLong(),
+                                    replaced.side(),
+                                    message.getInt(),
+                                    message.getInt()));
+                }
+                default -> {}
+            }
+        }
+        return orders.values().stream().collect(Collectors.groupingBy(order -> List.of(order.locate(), order.price())));
+    }
+
+    private record Order(int locate, long id, byte side, int quantity, int price) {
+        Order reduceBy(int removedQuantity) {
+            return removedQuantity == quantity ? null : new Order(locate, id, side, quantity - removedQuantity, price);
+        }
+    }
+
     private Reader logIn(String publisher, Service service, long sequence) {
         return new Reader(publisher, service, "Litch-1Password  %10s%20d".formatted("", sequence));
     }
@@ -170,6 +294,12 @@ class ItchFeedTest {
             return packets.stream()
                     .filter(packet -> packet.startsWith("S"))
                     .map(packet -> packet.substring(1))
+                    .toList();
+        }
+
+        List<String> getMessagesWithoutHeaders() {
+            return getMessages().stream()
+                    .map(message -> message.charAt(0) + ":" + message.substring(11))
                     .toList();
         }
 

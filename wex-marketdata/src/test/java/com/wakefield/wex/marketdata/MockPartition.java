@@ -42,6 +42,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -88,6 +90,14 @@ final class MockPartition {
                         .side(side)
                         .quantity(quantity)
                         .price(price));
+    }
+
+    /**
+     * Appends one of {@link ControlInputs}, and records the books of the original symbols and of {@code newSymbols}.
+     */
+    void appendControlInput(DirectBuffer input, Long... newSymbols) {
+        appendEntry(input);
+        Stream.concat(symbols.stream(), Stream.of(newSymbols)).forEach(this::recordTrueBook);
     }
 
     /** Appends an enter, a replace, a cancel or a partial cancel. Some of them sweep several levels. */
@@ -149,14 +159,19 @@ final class MockPartition {
     }
 
     private <T extends MessageEncoderFlyweight> void appendInput(T encoder, Consumer<T> fields) {
-        UnsafeBuffer entry =
-                new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + Frame.HEADER_LENGTH + encoder.sbeBlockLength()]);
+        DirectBuffer input = Frame.allocate(encoder);
+        fields.accept(encoder);
+        appendEntry(input);
+    }
+
+    private void appendEntry(DirectBuffer input) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + input.capacity()]);
         entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity(), LITTLE_ENDIAN);
         entry.putByte(LogRecord.VERSION_OFFSET, (byte) LogRecord.FORMAT_VERSION);
         entry.putLong(LogRecord.POSITION_OFFSET, endPosition, LITTLE_ENDIAN);
         entry.putLong(LogRecord.EPOCH_OFFSET, 1, LITTLE_ENDIAN);
         entry.putLong(LogRecord.TIMESTAMP_OFFSET, START_TIME_NS + endPosition, LITTLE_ENDIAN);
-        fields.accept(Frame.encode(encoder, entry, LogRecord.HEADER_LENGTH, 0));
+        entry.putBytes(LogRecord.HEADER_LENGTH, input, 0, input.capacity());
         new LogRecord().wrap(entry, 0).forEachInput(new Frame(), reference);
         entries.put(endPosition, entry);
         endPosition += entry.capacity();

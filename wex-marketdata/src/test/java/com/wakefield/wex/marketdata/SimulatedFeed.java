@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.config.ClusterConfig;
@@ -24,7 +25,7 @@ final class SimulatedFeed implements AutoCloseable {
     final MockPartition partition = new MockPartition(TestClusters.LISTINGS);
 
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
-    private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private final Map<String, ManagedNode> nodes = new LinkedHashMap<>();
     private final Map<String, MockPartition.MockReplica> replicas = new LinkedHashMap<>();
 
     SimulatedFeed(long seed, Integer... relaysPerTier) {
@@ -57,6 +58,11 @@ final class SimulatedFeed implements AutoCloseable {
             case RELAY -> addNode(name, new RelayNode(loop, cluster, config));
             default -> {}
         }
+    }
+
+    void removeAllAccounts() {
+        nodes.forEach((name, node) ->
+                getProcess(name).execute(() -> node.onConfigChange(TestClusters.removeAccounts(cluster))));
     }
 
     SimulatedProcess getProcess(String name) {
@@ -115,7 +121,7 @@ final class SimulatedFeed implements AutoCloseable {
         processes.values().stream().filter(SimulatedProcess::isAlive).forEach(SimulatedProcess::crash);
     }
 
-    private void addNode(String name, Node node) {
+    private void addNode(String name, ManagedNode node) {
         nodes.put(name, node);
         processes.get(name).addExitHook(node::close);
     }

@@ -55,6 +55,11 @@ final class TestClusters {
         }
     }
 
+    static ClusterConfig removeAccounts(ClusterConfig cluster) {
+        return new ClusterConfig(
+                cluster.tradingDay(), cluster.settings(), cluster.nodes(), LISTINGS, List.of(), SECRET);
+    }
+
     private static ClusterConfig createCluster(
             List<Integer> relaysPerTier,
             Function<NodeConfig, String> hostMapper,

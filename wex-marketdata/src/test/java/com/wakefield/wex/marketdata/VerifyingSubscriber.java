@@ -57,7 +57,8 @@ final class VerifyingSubscriber implements FeedListener {
     @Override
     public void onBook(Book book, long changedSinceNs) {
         assertThat(book.toString()).isEqualTo(partition.findTrueBook(book.getSymbol(), book.getSequence(), depth));
-        assertThat(book.getSequence()).isGreaterThanOrEqualTo(sequences.put(book.getSymbol(), book.getSequence()));
+        assertThat(book.getSequence()).isGreaterThanOrEqualTo(sequences.getOrDefault(book.getSymbol(), 0L));
+        sequences.put(book.getSymbol(), book.getSequence());
         updateCount++;
         staleCount += book.isStale() ? 1 : 0;
         lastChangedSinceNs = changedSinceNs;

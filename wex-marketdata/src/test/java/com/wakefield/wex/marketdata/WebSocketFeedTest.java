@@ -5,21 +5,29 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.TlsSettings;
+import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.TestCertificate;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
-import java.net.InetSocketAddress;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
-import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,25 +36,57 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDK's WebSocket client against a real relay, whose event loop runs on the test's thread. */
+@ParameterizedClass
+@ValueSource(strings = {"ws", "wss"})
 class WebSocketFeedTest {
     private static final String LOGIN =
             "{'type':'login','username':'feed-1','password':'feed-password','depth':10,'interval_ms':0}";
     private static final String SUBSCRIBE = "{'type':'subscribe','symbols':['ACME']}";
     private static final long TIMEOUT_NS = SECONDS.toNanos(60);
 
+    @TempDir
+    static Path certificateDirectory;
+
+    private static TlsSettings tls;
+
+    @Parameter
+    String scheme;
+
     private final ClusterConfig cluster = TestClusters.createOnLoopback();
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final MockPartition partition = new MockPartition(TestClusters.LISTINGS);
     private final NodeConfig relay = cluster.getNodes(NodeKind.RELAY).get(0);
     private PublisherNode publisher;
+    private RelayNode relayNode;
+
+    @BeforeAll
+    static void generateCertificate() throws IOException {
+        Path file = certificateDirectory.resolve(ClusterFile.NAME);
+        new ClusterFile(
+                        MockPartition.TRADING_DAY,
+                        ClusterFile.DEFAULT_DATA_ROOT,
+                        ClusterSettings.DEFAULTS,
+                        TestClusters.createOnLoopback().nodes())
+                .write(file);
+        Files.writeString(
+                file,
+                TestCertificate.generate(certificateDirectory).formatTable("websocket"),
+                StandardOpenOption.APPEND);
+        tls = ClusterFile.read(file).tls();
+    }
 
     @BeforeEach
     void startNodes(@TempDir Path dataDirectory) {
@@ -56,7 +96,17 @@ class WebSocketFeedTest {
                 new FileSystemDisk(dataDirectory),
                 cluster,
                 cluster.getNodes(NodeKind.PUBLISHER).get(0));
-        waitUntil(new RelayNode(loop, cluster, relay)::isReady);
+        ClusterConfig relayCluster = new ClusterConfig(
+                cluster.tradingDay(),
+                cluster.settings(),
+                cluster.nodes(),
+                cluster.listings(),
+                cluster.accounts(),
+                cluster.clusterSecret(),
+                scheme.equals("wss") ? tls : TlsSettings.NONE,
+                List.of());
+        relayNode = new RelayNode(loop, relayCluster, relay);
+        waitUntil(relayNode::isReady);
     }
 
     @AfterEach
@@ -147,15 +197,54 @@ class WebSocketFeedTest {
     @ParameterizedTest
     @ValueSource(strings = {"GET / HTTP/1.1\r\n\r\n", "GET /feed HTTP/1.1\r\n\r\n", "not http\r\n\r\n"})
     void shouldAnswerOtherHttpRequestsWithAnError(String request) throws Exception {
-        Endpoint endpoint = relay.getEndpoint(Service.WEBSOCKET);
-        try (SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()))) {
-            channel.write(UTF_8.encode(request));
-            FutureTask<byte[]> response = new FutureTask<>(channel.socket().getInputStream()::readAllBytes);
-            new Thread(response).start();
-            waitUntil(response::isDone);
+        assertThat(exchangeText(scheme.equals("wss"), request)).containsPattern("^HTTP/1.. 400 ");
+    }
 
-            assertThat(new String(response.get(), UTF_8)).containsPattern("^HTTP/1.. 400 ");
-        }
+    @Test
+    void shouldCloseAConnectionThatSendsNeitherTlsNorHttp() throws Exception {
+        Client healthy = new Client(LOGIN, SUBSCRIBE);
+
+        assertThat(exchangeText(false, "neither\r\n\r\n")).doesNotContain("101");
+
+        healthy.waitForMessage("'type':'book'");
+    }
+
+    @Test
+    void shouldShowAHalt() {
+        Client client = new Client(LOGIN, SUBSCRIBE);
+
+        partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, true));
+
+        assertThat(client.waitForMessage("'symbol_sequence':1,")).contains("'status':'halted'");
+    }
+
+    @Test
+    void shouldDisconnectAClientWhoseAccountIsRemoved() {
+        Client client = new Client(LOGIN);
+        client.waitForMessage("logged_in");
+
+        relayNode.onConfigChange(TestClusters.removeAccounts(cluster));
+
+        assertThat(client.waitForMessage("'type':'error'")).contains(FeedLimits.ACCOUNT_CHANGED);
+    }
+
+    /** Sends {@code request}, and returns everything that the relay sends until it closes the connection. */
+    private String exchangeText(boolean usesTls, String request) throws Exception {
+        Endpoint endpoint = relay.getEndpoint(Service.WEBSOCKET);
+        SocketFactory factory = usesTls ? createClientContext().getSocketFactory() : SocketFactory.getDefault();
+        FutureTask<byte[]> response = new FutureTask<>(() -> {
+            try (Socket socket = factory.createSocket(endpoint.host(), endpoint.port())) {
+                socket.getOutputStream().write(request.getBytes(UTF_8));
+                return socket.getInputStream().readAllBytes();
+            }
+        });
+        new Thread(response).start();
+        waitUntil(response::isDone);
+        return new String(response.get(), UTF_8);
+    }
+
+    private static SSLContext createClientContext() {
+        return tls.createClientContext(Service.WEBSOCKET).orElseThrow();
     }
 
     private void waitUntil(BooleanSupplier condition) {
@@ -174,9 +263,12 @@ class WebSocketFeedTest {
         volatile boolean reading = true;
 
         Client(String... requests) {
-            URI uri = URI.create("ws://" + relay.getEndpoint(Service.WEBSOCKET) + "/feed");
-            CompletableFuture<WebSocket> opened =
-                    HttpClient.newHttpClient().newWebSocketBuilder().buildAsync(uri, this);
+            URI uri = URI.create(scheme + "://" + relay.getEndpoint(Service.WEBSOCKET) + "/feed");
+            CompletableFuture<WebSocket> opened = HttpClient.newBuilder()
+                    .sslContext(createClientContext())
+                    .build()
+                    .newWebSocketBuilder()
+                    .buildAsync(uri, this);
             waitUntil(opened::isDone);
             socket = opened.join();
             for (String request : requests) {

@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.chaos;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.cli.load.LoadSummary;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** One run of a campaign: a new cluster, load, a scenario's faults, and the check. */
 record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter output, PrintWriter progress) {
@@ -54,14 +57,17 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
                 "--timeout=" + Trial.READY_TIMEOUT.toSeconds(),
                 "--hot-symbol-rate=" + scenario.getHotSymbolRate(options.rate),
                 "--subscriber-groups=" + writeSubscriberGroups(trial));
+        CompletableFuture<Boolean> feedOutageAtPeakEnd = CompletableFuture.supplyAsync(
+                injector::hasFeedOutage,
+                CompletableFuture.delayedExecutor(load.getTimeUntilPeakEnd().toNanos(), NANOSECONDS));
         scenario.injectFaults(injector, load, random);
         injector.waitUntilReady(trial.getDirectory().getNodes());
-        boolean recoveredAtPeak = !load.getTimeUntilPeakEnd().isZero();
         LoadSummary summary = load.awaitSummary();
 
-        // The feeds' deadline starts when load eases. It presumes that their nodes are running by then.
+        // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
+        boolean judgesCatchUp = !feedOutageAtPeakEnd.join();
         CheckReport check = trial.stopAndCheck();
-        if (!check.clean() && (recoveredAtPeak || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
+        if (!check.clean() && (judgesCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
             output.println(check.text());
             throw new IllegalStateException("the check is not clean");
         }
@@ -77,7 +83,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
                 summary.busy(),
                 summary.fills(),
                 summary.maxAckGapMs(),
-                recoveredAtPeak ? "" : " (feed catch-up not judged: nodes were still recovering when load eased)");
+                judgesCatchUp ? "" : " (feed catch-up not judged: a whole tier of the feed was down when load eased)");
         return injector.getFaults();
     }
 

@@ -25,6 +25,7 @@ final class FaultInjector {
     private final LocalCluster cluster;
     private final ClusterConfig config;
     private final PrintWriter progress;
+    private final FeedOutages feedOutages;
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
 
     FaultInjector(Trial trial, PrintWriter progress) {
@@ -32,10 +33,15 @@ final class FaultInjector {
         this.cluster = trial.getCluster();
         this.config = trial.getDirectory().loadConfig();
         this.progress = progress;
+        this.feedOutages = new FeedOutages(config.nodes());
     }
 
     ClusterConfig getConfig() {
         return config;
+    }
+
+    boolean hasFeedOutage() {
+        return feedOutages.hasOutage();
     }
 
     List<Fault> getFaults() {
@@ -60,15 +66,18 @@ final class FaultInjector {
 
     void waitUntilReady(List<NodeConfig> nodes) throws InterruptedException {
         cluster.waitUntilReady(nodes, Trial.READY_TIMEOUT);
+        feedOutages.onReady(nodes);
     }
 
     void killNodes(List<NodeConfig> nodes) throws IOException {
         recordFaults(Fault.Type.KILL, nodes);
+        feedOutages.onStopped(nodes);
         cluster.killNodes(nodes);
     }
 
     void stopNodes(List<NodeConfig> nodes) throws IOException {
         recordFaults(Fault.Type.STOP, nodes);
+        feedOutages.onStopped(nodes);
         cluster.terminateNodes(nodes);
     }
 
@@ -81,22 +90,26 @@ final class FaultInjector {
 
     void pauseNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
         recordFaults(Fault.Type.PAUSE, nodes);
+        feedOutages.onUnreachable(nodes);
         cluster.setPaused(nodes, true);
     }
 
     void resumeNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
         logEvent("resume", nodes);
         cluster.setPaused(nodes, false);
+        feedOutages.onReachable(nodes);
     }
 
     void cutLinks(Fault.Type type, NodeConfig node) throws IOException {
         recordFaults(type, List.of(node));
         trial.getProxy().setBlocked(node, type != Fault.Type.CUT_OUTBOUND, type != Fault.Type.CUT_INBOUND);
+        feedOutages.onUnreachable(List.of(node));
     }
 
     void restoreLinks(NodeConfig node) throws IOException {
         logEvent("restore-links", List.of(node));
         trial.getProxy().setBlocked(node, false, false);
+        feedOutages.onReachable(List.of(node));
     }
 
     void resetLinks(NodeConfig node) throws IOException {
@@ -131,6 +144,7 @@ final class FaultInjector {
     private void killAndDeleteData(Fault.Type type, NodeConfig node) throws IOException {
         recordFaults(type, List.of(node));
         cluster.killNodes(List.of(node));
+        feedOutages.onStopped(List.of(node));
         IoUtil.delete(trial.getDirectory().getDataDirectory(node).toFile(), false);
     }
 

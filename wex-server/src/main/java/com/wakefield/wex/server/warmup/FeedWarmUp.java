@@ -33,7 +33,7 @@ import java.util.SplittableRandom;
  * failover of another relay's subscribers would run in the interpreter.
  */
 public final class FeedWarmUp {
-    private static final int BOOK_COUNT = 300_000;
+    private static final int BOOK_COUNT = 200_000;
     private static final long TIMEOUT_NS = SECONDS.toNanos(6);
 
     private static final int SUBSCRIBER_COUNT = 50;
