@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * initiator gets a session from the first node that it reaches. During an election new connections wait.
  */
 final class FixPort {
-    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
+    private static final long WAITING_POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
+    private static final long PROXY_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
     /** A node that has known no primary for this long may be cut off, so its members had better try another. */
     private static final long PRIMARY_TIMEOUT_NS = SECONDS.toNanos(1);
@@ -99,7 +100,7 @@ final class FixPort {
             waitingSockets.remove();
         }
         if (!proxies.isEmpty() || !waitingSockets.isEmpty()) {
-            pollTimer.schedule(POLL_INTERVAL_NS);
+            pollTimer.schedule(waitingSockets.isEmpty() ? PROXY_POLL_INTERVAL_NS : WAITING_POLL_INTERVAL_NS);
         }
     }
 

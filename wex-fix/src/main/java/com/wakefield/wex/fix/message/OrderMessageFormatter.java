@@ -77,7 +77,8 @@ final class OrderMessageFormatter {
         } else if (execType == ExecTypeValues.Restated) {
             message.addField(FIX44Tags.ExecRestatementReason)
                     .setInt(ExecRestatementReasonValues.PartialDeclineOfOrderQty);
-        } else if (stored.symbolSequence() == 0 && stored.reason() != 0) {
+        } else if (stored.reason() != 0
+                && (execType == ExecTypeValues.Rejected || execType == ExecTypeValues.OrderStatus)) {
             message.addField(FIX44Tags.OrdRejReason).setInt(ReasonFields.getOrdRejReason(stored.reason()));
         }
         addUnlessZero(message, WexTags.SYMBOL_SEQUENCE, stored.symbolSequence());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
-import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -212,13 +211,9 @@ public final class FixState implements StateMachine {
         }
         boolean isDropCopy = Booleans.decode(input.dropCopy());
         // Starting from the time keeps native order IDs increasing even if all three nodes lose their disks.
-        SessionState session = addSession(
+        addSession(
                 new SessionState.Identity(input.session(), input.memberId(), isDropCopy),
                 NANOSECONDS.toMicros(timestampNs) + 1);
-        if (isDropCopy) {
-            // The Logout that refuses a Logon has MsgSeqNum 1, so an initiator may skip that number.
-            outbox.send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
-        }
     }
 
     private void onStartDay(FixStartDayInputDecoder input) {

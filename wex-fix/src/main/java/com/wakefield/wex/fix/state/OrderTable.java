@@ -1,9 +1,11 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class OrderTable {
     private static final int FIRST_ALIAS_OFFSET = BitUtil.align(FixOrderDecoder.ENCODED_LENGTH, Long.BYTES);
     private static final int NEXT_CLOSED_OFFSET = FIRST_ALIAS_OFFSET + Long.BYTES;
-    private static final int ORDER_LENGTH = NEXT_CLOSED_OFFSET + Long.BYTES;
+    private static final int ACCEPTANCE_SEQUENCE_OFFSET = NEXT_CLOSED_OFFSET + Long.BYTES;
+    private static final int ORDER_LENGTH = ACCEPTANCE_SEQUENCE_OFFSET + Long.BYTES;
     // An alias is a fingerprint and the address of the order's next alias.
     private static final int NEXT_ALIAS_OFFSET = Long.BYTES;
     private static final int ALIAS_LENGTH = 2 * Long.BYTES;
@@ -67,8 +70,29 @@ final class OrderTable {
         return wrapUnlessNull(addressesByFingerprint.get(fingerprint));
     }
 
-    /** Call this once when {@code closedOrder} has closed. Past the limit, the oldest closed order is removed. */
+    void setAcceptanceSequence(Order accepted, long reportSequence) {
+        arena.putLong(accepted.getAddress() + ACCEPTANCE_SEQUENCE_OFFSET, reportSequence);
+    }
+
+    /** Passes the open orders that {@code partition} accepted after report {@code reportSequence} to {@code action}. */
+    void forEachOpenOrderAcceptedAfter(int partition, long reportSequence, Consumer<Order> action) {
+        for (long firstOrderId : addressesByFirstOrderId.listSortedKeys()) {
+            Order found = findByFirstOrderId(firstOrderId);
+            if (found != null
+                    && found.isOpen()
+                    && found.read().exchangeOrderId() % MarketRules.MAX_PARTITION_COUNT == partition
+                    && arena.getLong(found.getAddress() + ACCEPTANCE_SEQUENCE_OFFSET) > reportSequence) {
+                action.accept(found);
+            }
+        }
+    }
+
+    /** Adds {@code closedOrder} to the closed orders, unless it is one. Past the limit, the oldest is removed. */
     void retainClosedOrder(Order closedOrder) {
+        boolean isNewest = closedCount > 0 && closedOrder.getAddress() == newestClosedAddress;
+        if (isNewest || arena.getLong(closedOrder.getAddress() + NEXT_CLOSED_OFFSET) != Arena.NULL) {
+            return;
+        }
         if (closedCount++ == 0) {
             oldestClosedAddress = closedOrder.getAddress();
         } else {

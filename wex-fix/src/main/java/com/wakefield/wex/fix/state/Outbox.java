@@ -2,6 +2,8 @@ package com.wakefield.wex.fix.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
@@ -47,6 +49,10 @@ final class Outbox {
     }
 
     void sendOrderMessage(SessionState session) {
+        // A drop copy gets reports before its first Logon. It may skip MsgSeqNum 1, which a refused Logon's Logout has.
+        if (session.getMessageStore().getNextSeqNum() == 1) {
+            send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
+        }
         send(session, frame);
     }
 

@@ -45,14 +45,7 @@ final class ReportProcessor {
         FixRequestInputDecoder pending = session.pendingRequests.find(report.requestId());
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
-            case NOTICE ->
-                outbox.send(
-                        session,
-                        SessionMessages.createMessage(
-                                FIX44MsgTypes.News,
-                                "partition " + report.partition()
-                                        + " was recovered after a loss of data: reconcile the orders and fills of session "
-                                        + report.session()));
+            case NOTICE -> onPartitionRecovered(session, report);
             default -> {
                 if (pending != null) {
                     onOtherAnswer(session, report, pending);
@@ -80,7 +73,9 @@ final class ReportProcessor {
         if (order == null) {
             order = addForeignOrder(orders, report);
         }
-        boolean wasOpen = order.isOpen();
+        if (report.reportType() == ReportType.ACCEPTED) {
+            orders.setAcceptanceSequence(order, report.reportSequence());
+        }
         FixOrderMessageEncoder message = outbox.startOrderMessage(
                         FIX44MsgTypes.ExecutionReport, applyEvent(order, report))
                 .transactNs(report.timestampNs())
@@ -100,13 +95,35 @@ final class ReportProcessor {
             }
             session.pendingRequests.removeSelected();
         }
+        sendEvent(session, order);
+    }
+
+    /** The partition cancels the orders that it knows. The orders whose acceptance it has lost are canceled here. */
+    private void onPartitionRecovered(SessionState session, ReportDecoder notice) {
+        long lastSurvivingSequence = notice.previousOrderId();
+        String text = "partition " + notice.partition() + " has lost data: its reports after ExecID " + notice.session()
+                + "-" + notice.partition() + "-" + lastSurvivingSequence
+                + " are void, and its open orders are canceled";
+        outbox.send(session, SessionMessages.createMessage(FIX44MsgTypes.News, text));
+        session.getOrders(notice.session())
+                .forEachOpenOrderAcceptedAfter(notice.partition(), lastSurvivingSequence, order -> {
+                    order.update().status((byte) OrdStatusValues.Canceled).leavesQuantity(0);
+                    outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.Canceled)
+                            .reason(notice.reasonRaw())
+                            .execSequence(++session.ownExecIdCount);
+                    sendEvent(session, order);
+                });
+    }
+
+    /** Completes the started execution report with {@code order}, and sends it to the session and its drop copies. */
+    private void sendEvent(SessionState session, Order order) {
         outbox.setOrder(order);
         outbox.sendOrderMessage(session);
         for (int index = 0; index < session.dropCopies.size(); index++) {
             outbox.sendOrderMessage(session.dropCopies.get(index));
         }
-        if (wasOpen && !order.isOpen()) {
-            orders.retainClosedOrder(order);
+        if (!order.isOpen()) {
+            session.getOrders(order.read().session()).retainClosedOrder(order);
         }
     }
 

@@ -88,7 +88,7 @@ final class RequestProcessor {
         }
         ClOrdIds.copyId(input, message.order());
         ClOrdIds.copyTargetIdToOrig(input, message);
-        message.reason(reason).execSequence(++session.rejectCount);
+        message.reason(reason).execSequence(++session.ownExecIdCount);
         outbox.sendOrderMessage(session);
     }
 

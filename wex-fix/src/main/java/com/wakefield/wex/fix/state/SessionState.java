@@ -25,7 +25,7 @@ public final class SessionState {
     final StreamPositions streamPositions = new StreamPositions();
     long nextInboundSeqNum = 1;
     long unrecordedAliasCount;
-    long rejectCount;
+    long ownExecIdCount;
     int loginNumber;
     int cancelOnDisconnectMs;
 
@@ -107,7 +107,7 @@ public final class SessionState {
     void writeTo(DataOutput output) throws IOException {
         output.writeLong(nextInboundSeqNum);
         output.writeLong(unrecordedAliasCount);
-        output.writeLong(rejectCount);
+        output.writeLong(ownExecIdCount);
         output.writeInt(loginNumber);
         output.writeInt(cancelOnDisconnectMs);
         usedClOrdIds.writeTo(output);
@@ -130,7 +130,7 @@ public final class SessionState {
     void readFrom(DataInput input) throws IOException {
         nextInboundSeqNum = input.readLong();
         unrecordedAliasCount = input.readLong();
-        rejectCount = input.readLong();
+        ownExecIdCount = input.readLong();
         loginNumber = input.readInt();
         cancelOnDisconnectMs = input.readInt();
         usedClOrdIds.readFrom(input);
