@@ -14,8 +14,10 @@ public record Account(int session, String member, AccessProtocol protocol, Crede
      * because it assigns the account's order IDs, so there the password is {@code clusterSecret}.
      */
     public Account toNativeAccount(String clusterSecret) {
-        return protocol.isFix()
-                ? new Account(session, member, protocol, new Credentials(credentials.username(), clusterSecret))
-                : this;
+        return protocol.isFix() ? withPassword(clusterSecret) : this;
+    }
+
+    public Account withPassword(String password) {
+        return new Account(session, member, protocol, new Credentials(credentials.username(), password));
     }
 }

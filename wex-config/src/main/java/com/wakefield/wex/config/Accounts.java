@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Generates the accounts of a new cluster. */
+/** Generates accounts and passwords. */
 public final class Accounts {
     /** The width of SoupBinTCP's username field. */
     static final int MAX_ITCH_USERNAME_LENGTH = 6;
@@ -45,14 +45,36 @@ public final class Accounts {
                 case FIX -> fixSessionCount;
                 default -> ACCOUNTS_PER_OTHER_PROTOCOL;
             };
-            int passwordLength = protocol == AccessProtocol.ITCH ? MAX_ITCH_PASSWORD_LENGTH : PASSWORD_LENGTH;
             for (int number = 1; number <= count; number++) {
-                Credentials credentials = new Credentials(
-                        EnumNames.format(protocol) + "-" + number, generatePassword(passwordLength, random));
+                Credentials credentials =
+                        new Credentials(EnumNames.format(protocol) + "-" + number, generatePassword(protocol, random));
                 accounts.add(new Account(accounts.size() + 1, "member-" + number, protocol, credentials));
             }
         }
         return accounts;
+    }
+
+    /** Returns an account of {@code member} whose session and username none of {@code accounts} has. */
+    public static Account generateNextAccount(
+            List<Account> accounts, String member, AccessProtocol protocol, RandomGenerator random) {
+        int session = accounts.stream().mapToInt(Account::session).max().orElse(0) + 1;
+        requireCount("session", session, MarketRules.MAX_SESSION);
+        // An ITCH username has only six characters.
+        String prefix = protocol == AccessProtocol.ITCH ? "i" : EnumNames.format(protocol) + "-";
+        return new Account(
+                session, member, protocol, new Credentials(prefix + session, generatePassword(protocol, random)));
+    }
+
+    /** Returns {@code member}, or throws an IllegalArgumentException if it has none of {@code accounts}. */
+    public static String requireMember(List<Account> accounts, String member) {
+        if (accounts.stream().noneMatch(account -> account.member().equals(member))) {
+            throw new IllegalArgumentException("member " + member + " has no account in " + CredentialsFile.NAME);
+        }
+        return member;
+    }
+
+    public static String generatePassword(AccessProtocol protocol, RandomGenerator random) {
+        return generatePassword(protocol == AccessProtocol.ITCH ? MAX_ITCH_PASSWORD_LENGTH : PASSWORD_LENGTH, random);
     }
 
     static String generatePassword(int length, RandomGenerator random) {

@@ -14,6 +14,7 @@ import java.util.Objects;
  * @param tradingDay YYYYMMDD
  * @param clusterSecret the password of links between nodes. It depends on the day, so nodes of two days never connect
  * @param members the rows of members.csv; see {@link #getMemberRules}
+ * @param revision see {@link ConfigFiles#revision}
  */
 public record ClusterConfig(
         int tradingDay,
@@ -23,12 +24,15 @@ public record ClusterConfig(
         List<Account> accounts,
         String clusterSecret,
         TlsSettings tls,
-        List<MemberRules> members) {
+        List<MemberRules> members,
+        List<MarketCommand> startOfDayCommands,
+        long revision) {
     public ClusterConfig {
         nodes = List.copyOf(nodes);
         listings = List.copyOf(listings);
         accounts = List.copyOf(accounts);
         members = List.copyOf(members);
+        startOfDayCommands = List.copyOf(startOfDayCommands);
     }
 
     /** Describes a cluster without TLS, in which no member has protections. */
@@ -40,6 +44,19 @@ public record ClusterConfig(
             List<Account> accounts,
             String clusterSecret) {
         this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE, List.of());
+    }
+
+    /** Describes a new cluster, whose market is open from the start. */
+    public ClusterConfig(
+            int tradingDay,
+            ClusterSettings settings,
+            List<NodeConfig> nodes,
+            List<Listing> listings,
+            List<Account> accounts,
+            String clusterSecret,
+            TlsSettings tls,
+            List<MemberRules> members) {
+        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, tls, members, List.of(), 0);
     }
 
     public int getPartitionCount() {

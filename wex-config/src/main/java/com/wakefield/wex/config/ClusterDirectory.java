@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -66,8 +67,22 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     /** Reads the reference data and the secrets. */
     public ClusterConfig loadConfig() {
-        int partitionCount = NodeCounts.of(getNodes()).partitions();
+        return loadConfigWith(CredentialsFile.read(path.resolve(CredentialsFile.NAME)));
+    }
+
+    /** Like {@link #loadConfig()}, but disabled members get passwords that no client has, whatever its protocol. */
+    ClusterConfig loadNodeConfig() {
         List<Account> accounts = CredentialsFile.read(path.resolve(CredentialsFile.NAME));
+        Set<String> disabledMembers = DisabledMembersFile.read(path, accounts);
+        String unknownPassword = deriveSecret("wex-disabled-member");
+        return loadConfigWith(accounts.stream()
+                .map(account ->
+                        disabledMembers.contains(account.member()) ? account.withPassword(unknownPassword) : account)
+                .toList());
+    }
+
+    private ClusterConfig loadConfigWith(List<Account> accounts) {
+        int partitionCount = NodeCounts.of(getNodes()).partitions();
         return new ClusterConfig(
                 clusterFile.tradingDay(),
                 clusterFile.settings(),
@@ -76,7 +91,9 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 accounts,
                 deriveSecret("wex-day-" + clusterFile.tradingDay()),
                 clusterFile.tls(),
-                MembersFile.read(path.resolve(MembersFile.NAME), accounts));
+                MembersFile.read(path.resolve(MembersFile.NAME), accounts),
+                StartOfDayFile.read(path.resolve(StartOfDayFile.NAME)),
+                ConfigFiles.readRevision(path));
     }
 
     /**

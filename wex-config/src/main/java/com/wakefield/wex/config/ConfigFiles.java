@@ -9,17 +9,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * The text of the files that every host of a cluster has in common, apart from the cluster secret.
+ * The text of the files that every host of a cluster has in common, apart from the cluster secret. The
+ * {@code data_root} line of the cluster file is left out, because each host may have its own.
  *
  * @param revision 0 in a new cluster. Each change has a higher one: its time in milliseconds, if clocks allow
  */
 public record ConfigFiles(long revision, Map<String, String> textsByName) {
-    static final List<String> NAMES =
-            List.of(SymbolsFile.NAME, CredentialsFile.NAME, MembersFile.NAME, OperatorsFile.NAME, ClusterFile.NAME);
+    static final List<String> NAMES = List.of(
+            SymbolsFile.NAME,
+            CredentialsFile.NAME,
+            MembersFile.NAME,
+            DisabledMembersFile.NAME,
+            StartOfDayFile.NAME,
+            OperatorsFile.NAME,
+            ClusterFile.NAME);
     static final String REVISION_FILE_NAME = "config.revision";
 
+    private static final Pattern DATA_ROOT_LINE = Pattern.compile("(?m)^\\h*[\"']?data_root[\"']?\\h*=.*\\R");
     private static final Set<String> SECRET_NAMES = Set.of(CredentialsFile.NAME, OperatorsFile.NAME);
 
     public ConfigFiles {
@@ -44,7 +54,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
                 readRevision(directory),
                 NAMES.stream()
                         .filter(name -> Files.exists(directory.resolve(name)))
-                        .collect(toMap(name -> name, name -> TextFiles.read(directory.resolve(name)))));
+                        .collect(toMap(name -> name, name -> readSharedText(directory.resolve(name)))));
     }
 
     /** Replaces the files in {@code directory} one by one. Only {@link ConfigStore} may do so in a directory in use. */
@@ -56,6 +66,8 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
                 disk.delete(name);
             } else if (SECRET_NAMES.contains(name)) {
                 TextFiles.writeSecret(directory.resolve(name), text);
+            } else if (name.equals(ClusterFile.NAME)) {
+                TextFiles.write(directory.resolve(name), readDataRootLine(directory.resolve(name)) + text);
             } else {
                 TextFiles.write(directory.resolve(name), text);
             }
@@ -64,7 +76,17 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
         disk.syncDirectory();
     }
 
-    private static long readRevision(Path directory) {
+    private static String readSharedText(Path file) {
+        String text = TextFiles.read(file);
+        return file.endsWith(ClusterFile.NAME) ? DATA_ROOT_LINE.matcher(text).replaceFirst("") : text;
+    }
+
+    private static String readDataRootLine(Path file) {
+        Matcher line = DATA_ROOT_LINE.matcher(Files.exists(file) ? TextFiles.read(file) : "");
+        return line.find() ? line.group() : "";
+    }
+
+    static long readRevision(Path directory) {
         Path file = directory.resolve(REVISION_FILE_NAME);
         return Files.exists(file) ? TextFiles.readNumber(file) : 0;
     }

@@ -51,7 +51,6 @@ public final class ConfigStore {
             ConfigFiles oldFiles = ConfigFiles.read(path);
             if (files.revision() > oldFiles.revision()) {
                 ConfigVersion draft = readVersion(writeDraft(files));
-                requireSameDataRoot(draft.directory().clusterFile());
                 keepOldFiles(oldFiles, draft.config().tradingDay());
                 renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
                 finishInstallation();
@@ -68,17 +67,17 @@ public final class ConfigStore {
     public ConfigFiles editFiles(ConfigFiles files, long newRevision, Consumer<ClusterDirectory> editor) {
         return callLocked(() -> {
             ClusterDirectory draft = writeDraft(files);
-            ConfigVersion original = readVersion(draft);
+            ClusterConfig oldConfig = draft.loadConfig();
             editor.accept(draft);
             ConfigVersion edited = readVersion(ClusterDirectory.open(draft.path()));
-            ConfigTransitions.requireValid(original, edited);
+            ConfigTransitions.requireValid(oldConfig, edited.config());
             return new ConfigFiles(newRevision, edited.files().textsByName());
         });
     }
 
     private static ConfigVersion readVersion(ClusterDirectory directory) {
         List<Credentials> operators = directory.loadOperators();
-        return new ConfigVersion(ConfigFiles.read(directory.path()), directory, directory.loadConfig(), operators);
+        return new ConfigVersion(ConfigFiles.read(directory.path()), directory, directory.loadNodeConfig(), operators);
     }
 
     private ClusterDirectory writeDraft(ConfigFiles files) {
@@ -92,15 +91,6 @@ public final class ConfigStore {
         TextFiles.writeSecret(
                 targetPath.resolve(ClusterDirectory.SECRET_FILE_NAME),
                 TextFiles.read(path.resolve(ClusterDirectory.SECRET_FILE_NAME)));
-    }
-
-    /** Otherwise this host's nodes would find empty data directories at their next start. */
-    private void requireSameDataRoot(ClusterFile newFile) {
-        if (!ClusterDirectory.open(path).clusterFile().dataRoot().equals(newFile.dataRoot())) {
-            throw new InputException(
-                    path.resolve(ClusterFile.NAME),
-                    "data_root must be '" + newFile.dataRoot() + "' on every host; use 'wex node --data-root' instead");
-        }
     }
 
     /** Keeps any unpublished edits. A day's last files become a cluster directory over that day's data. */

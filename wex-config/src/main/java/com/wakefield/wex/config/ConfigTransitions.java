@@ -9,14 +9,9 @@ final class ConfigTransitions {
     private ConfigTransitions() {}
 
     /**
-     * Throws an IllegalArgumentException unless a cluster that runs on {@code oldVersion} can adopt {@code newVersion}.
+     * Throws an IllegalArgumentException unless a cluster that runs on {@code oldConfig} can adopt {@code newConfig}.
      */
-    static void requireValid(ConfigVersion oldVersion, ConfigVersion newVersion) {
-        if (!newVersion.directory().getDataRoot().equals(oldVersion.directory().getDataRoot())) {
-            throw new IllegalArgumentException("data_root cannot change while nodes run");
-        }
-        ClusterConfig oldConfig = oldVersion.config();
-        ClusterConfig newConfig = newVersion.config();
+    static void requireValid(ClusterConfig oldConfig, ClusterConfig newConfig) {
         if (newConfig.tradingDay() < oldConfig.tradingDay()) {
             throw new IllegalArgumentException(
                     "trading day " + newConfig.tradingDay() + " is before " + oldConfig.tradingDay());

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.commons.csv.CSVFormat;
 
 /** credentials.csv: one {@link Account} a row. */
 public final class CredentialsFile {
@@ -37,18 +36,17 @@ public final class CredentialsFile {
         return accounts;
     }
 
-    static void write(Path file, List<Account> accounts) {
-        StringBuilder text = new StringBuilder(String.join(",", COLUMNS)).append('\n');
-        for (Account account : accounts) {
-            String row = CSVFormat.DEFAULT.format(
-                    account.session(),
-                    account.member(),
-                    EnumNames.format(account.protocol()),
-                    account.credentials().username(),
-                    account.credentials().password());
-            text.append(row).append('\n');
-        }
-        TextFiles.writeSecret(file, text);
+    public static void write(Path file, List<Account> accounts) {
+        TextFiles.writeSecret(file, CsvText.format(List.of(COLUMNS), accounts, CredentialsFile::listCells));
+    }
+
+    private static List<?> listCells(Account account) {
+        return List.of(
+                account.session(),
+                account.member(),
+                EnumNames.format(account.protocol()),
+                account.credentials().username(),
+                account.credentials().password());
     }
 
     private static Account readAccount(CsvReader csv) {

@@ -13,6 +13,10 @@ public record Listing(String symbol, int referencePrice, double weight, int part
         this(symbol, referencePrice, weight, partition, 0);
     }
 
+    public Listing withCollar(int basisPoints) {
+        return new Listing(symbol, referencePrice, weight, partition, basisPoints);
+    }
+
     public Listing withPartition(int newPartition) {
         return new Listing(symbol, referencePrice, weight, newPartition, collarBasisPoints);
     }

@@ -62,7 +62,7 @@ public record NodeCounts(
                 kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION);
     }
 
-    private static void requireRange(String name, int count, int min, int max) {
+    static void requireRange(String name, int count, int min, int max) {
         if (count < min || count > max) {
             throw new IllegalArgumentException(
                     "the number of " + name + " is " + count + "; it must be from " + min + " to " + max);

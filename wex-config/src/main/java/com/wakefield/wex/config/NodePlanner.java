@@ -3,6 +3,7 @@ package com.wakefield.wex.config;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import com.wakefield.wex.protocol.MarketRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -14,6 +15,7 @@ public final class NodePlanner {
     private final List<NodeConfig> nodes = new ArrayList<>();
     private List<Host> candidateHosts;
     private int nextPort;
+    private int firstNewPartition;
 
     private record Host(String name, List<NodeConfig> nodes) {
         /**
@@ -57,14 +59,41 @@ public final class NodePlanner {
                 planner.addNode("fix-gateway-" + shard + "-" + index, NodeKind.FIX_GATEWAY, NodeConfig.NO_PARTITION, 0);
             }
         }
-        planner.nodes.sort(comparing(NodeConfig::kind).thenComparingInt(NodeConfig::partition));
-        return planner.nodes;
+        return planner.sortNodes();
+    }
+
+    /**
+     * Returns {@code nodes} without the partitions from {@code partitionCount} up, or with more partitions on the least
+     * used of {@code hosts}. The other nodes keep their addresses.
+     */
+    public static List<NodeConfig> resizeCluster(
+            List<NodeConfig> nodes, int partitionCount, List<String> hosts, int basePort) {
+        NodeCounts.requireRange("partitions", partitionCount, 1, MarketRules.MAX_PARTITION_COUNT);
+        NodeCounts counts = NodeCounts.of(nodes);
+        NodePlanner planner = new NodePlanner(hosts, basePort);
+        nodes.stream().filter(node -> node.partition() < partitionCount).forEach(planner.nodes::add);
+        for (Host host : planner.candidateHosts) {
+            planner.nodes.stream().filter(node -> node.host().equals(host.name)).forEach(host.nodes::add);
+        }
+        planner.firstNewPartition = counts.partitions();
+        planner.addPartitionNodes(NodeKind.REPLICA, partitionCount, NodeCounts.REPLICAS_PER_PARTITION);
+        planner.addPartitionNodes(NodeKind.PUBLISHER, partitionCount, counts.publishersPerPartition());
+        return planner.sortNodes();
+    }
+
+    public static int findHighestPort(List<NodeConfig> nodes) {
+        return nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
+    }
+
+    private List<NodeConfig> sortNodes() {
+        nodes.sort(comparing(NodeConfig::kind).thenComparingInt(NodeConfig::partition));
+        return nodes;
     }
 
     /** Adds every partition's first node before any second one, which spreads the initial primaries over the hosts. */
     private void addPartitionNodes(NodeKind kind, int partitionCount, int nodesPerPartition) {
         for (int index = 0; index < nodesPerPartition; index++) {
-            for (int partition = 0; partition < partitionCount; partition++) {
+            for (int partition = firstNewPartition; partition < partitionCount; partition++) {
                 addNode(EnumNames.format(kind) + "-" + partition + "-" + index, kind, partition, 0);
             }
         }

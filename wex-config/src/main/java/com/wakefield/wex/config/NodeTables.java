@@ -90,8 +90,7 @@ final class NodeTables {
 
     /** Files of version 0.1.0 have no admin ports. Those follow the highest port, so every host derives the same. */
     private static List<NodeConfig> addMissingAdminPorts(List<NodeConfig> nodes) {
-        int highestPort =
-                nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
+        int highestPort = NodePlanner.findHighestPort(nodes);
         List<NodeConfig> completeNodes = new ArrayList<>();
         for (NodeConfig node : nodes) {
             completeNodes.add(

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.commons.csv.CSVFormat;
 
 /** operators.csv: {@code operator,secret} of each person or program that may use {@code wex admin}. */
 public final class OperatorsFile {
@@ -34,11 +33,11 @@ public final class OperatorsFile {
     }
 
     public static void write(Path file, List<Credentials> operators) {
-        StringBuilder text = new StringBuilder("operator,secret\n");
-        for (Credentials operator : operators) {
-            text.append(CSVFormat.DEFAULT.format(operator.username(), operator.password()))
-                    .append('\n');
-        }
-        TextFiles.writeSecret(file, text);
+        TextFiles.writeSecret(
+                file,
+                CsvText.format(
+                        List.of("operator", "secret"),
+                        operators,
+                        operator -> List.of(operator.username(), operator.password())));
     }
 }

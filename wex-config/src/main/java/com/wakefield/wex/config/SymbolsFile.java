@@ -96,7 +96,7 @@ public final class SymbolsFile {
     }
 
     /** The rule on the first character keeps a spreadsheet from reading an exported symbol as a formula. */
-    private static String parseSymbol(String text) {
+    public static String parseSymbol(String text) {
         String symbol = Symbols.decode(Symbols.encode(text));
         if (!Character.isLetterOrDigit(symbol.charAt(0))) {
             throw new IllegalArgumentException("symbol '" + symbol + "' must start with a letter or a digit");
@@ -104,7 +104,7 @@ public final class SymbolsFile {
         return symbol;
     }
 
-    private static int parseReferencePrice(String text) {
+    public static int parseReferencePrice(String text) {
         int price = Prices.parse(text);
         if (!Prices.isValid(price)) {
             throw new IllegalArgumentException("price '" + text + "' must be from 0.0001 to "
@@ -113,7 +113,7 @@ public final class SymbolsFile {
         return price;
     }
 
-    private static double parseWeight(String text) {
+    public static double parseWeight(String text) {
         if (!text.matches("(\\d{1,18}(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d{1,2})?")) {
             throw new IllegalArgumentException("'" + text + "' must be a decimal number of at least 0, such as 0.027");
         }

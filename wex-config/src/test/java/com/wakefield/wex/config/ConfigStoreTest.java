@@ -51,6 +51,17 @@ class ConfigStoreTest {
     }
 
     @Test
+    void shouldKeepThisHostsDataRoot() {
+        original.directory().clusterFile().withDataRoot(Path.of("fast-disk")).write(path.resolve(ClusterFile.NAME));
+        ConfigFiles files = addMemberRow(1, "member-1");
+
+        ConfigVersion installed = store.installFiles(files);
+
+        assertThat(installed.files()).isEqualTo(files);
+        assertThat(installed.directory().getDataRoot()).isEqualTo(path.resolve("fast-disk"));
+    }
+
+    @Test
     void shouldIgnoreAnOlderRevision() {
         store.installFiles(addMemberRow(2, "member-1"));
 

@@ -24,9 +24,18 @@ final class Directory {
 
     Directory(ClusterConfig config) {
         tradingDay = config.tradingDay();
-        for (Listing listing : config.listings()) {
-            partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
+        applyConfig(config);
+    }
+
+    void applyConfig(ClusterConfig config) {
+        // Within a day, symbols are only added.
+        if (config.listings().size() != partitionsBySymbol.size()) {
+            for (Listing listing : config.listings()) {
+                partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
+            }
         }
+        accountsByUsername.clear();
+        tradingAccountsByMember.clear();
         config.getMemberRules().forEach((member, rules) -> getPolicy(member).setRules(rules));
         for (Account account : config.accounts()) {
             if (account.protocol() != AccessProtocol.ITCH && account.protocol() != AccessProtocol.FEED) {
@@ -53,6 +62,12 @@ final class Directory {
     @Nullable
     Account findAccount(String username) {
         return accountsByUsername.get(username);
+    }
+
+    @Nullable
+    String findPassword(String username) {
+        Account account = findAccount(username);
+        return account == null ? null : account.credentials().password();
     }
 
     MemberPolicy getPolicy(String member) {

@@ -8,7 +8,6 @@ import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.SeenEntry;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -20,6 +19,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Node.Role;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +87,12 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     }
 
     @Override
+    public void onConfigChange(ClusterConfig config) {
+        directory.applyConfig(config);
+        connections.onDirectoryChange();
+    }
+
+    @Override
     public void startDrain() {
         listener.close();
         connections.disconnectAll(drain);
@@ -99,8 +105,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public @Nullable String findPassword(String username) {
-        Account account = directory.findAccount(username);
-        return account == null ? null : account.credentials().password();
+        return directory.findPassword(username);
     }
 
     @Override

@@ -30,6 +30,7 @@ final class MemberConnection implements ConnectionHandler {
     private final LoginLimiter loginLimiter;
     private final Connection connection;
     private final Account account;
+    private final List<Integer> readableSessions;
     private final ResumePositions resumePositions;
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
     private @Nullable MemberLogin login;
@@ -49,7 +50,8 @@ final class MemberConnection implements ConnectionHandler {
         this.loginLimiter = loginLimiter;
         this.connection = connection;
         this.account = account;
-        this.resumePositions = new ResumePositions(getReadableSessions(), partitions.size());
+        this.readableSessions = directory.getReadableSessions(account);
+        this.resumePositions = new ResumePositions(readableSessions, partitions.size());
     }
 
     Connection getConnection() {
@@ -61,7 +63,18 @@ final class MemberConnection implements ConnectionHandler {
     }
 
     List<Integer> getReadableSessions() {
-        return directory.getReadableSessions(account);
+        return readableSessions;
+    }
+
+    /** Disconnects if the password is no longer valid, or if a drop copy must log in again to cover a new session. */
+    void onDirectoryChange() {
+        if (!account.credentials()
+                .password()
+                .equals(directory.findPassword(account.credentials().username()))) {
+            connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "the password has been revoked");
+        } else if (!readableSessions.equals(directory.getReadableSessions(account))) {
+            connection.disconnect(DisconnectReason.CLOSED, "the member has a new session");
+        }
     }
 
     ResumePositions getResumePositions() {

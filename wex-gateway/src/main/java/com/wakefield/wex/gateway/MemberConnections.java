@@ -56,6 +56,10 @@ final class MemberConnections {
         connections.remove(connection);
     }
 
+    void onDirectoryChange() {
+        connections.forEach(MemberConnection::onDirectoryChange);
+    }
+
     void disconnectAll(ClientDrain drain) {
         drain.disconnectClients(
                 connections, (member, cause) -> member.getConnection().disconnect(DisconnectReason.CLOSED, cause));

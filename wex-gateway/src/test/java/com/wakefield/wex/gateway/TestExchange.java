@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
@@ -44,7 +45,7 @@ final class TestExchange implements AutoCloseable {
     private final Simulation simulation = new Simulation(1);
     private final ClusterConfig config;
     private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
-    private final Map<NodeConfig, Node> nodes = new HashMap<>();
+    private final Map<NodeConfig, ManagedNode> nodes = new HashMap<>();
     private final long maxGatewayBufferedBytes;
 
     TestExchange(MemberRules... members) {
@@ -75,7 +76,7 @@ final class TestExchange implements AutoCloseable {
 
     void start(NodeConfig nodeConfig) {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
-        Node node = nodeConfig.kind() == NodeKind.GATEWAY
+        ManagedNode node = nodeConfig.kind() == NodeKind.GATEWAY
                 ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
                 : new ReplicaNode(process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, LOG_SIZES);
         process.addExitHook(node::close);
@@ -85,6 +86,14 @@ final class TestExchange implements AutoCloseable {
 
     SimulatedProcess getProcess(NodeConfig node) {
         return processes.get(node);
+    }
+
+    ClusterConfig getConfig() {
+        return config;
+    }
+
+    ManagedNode getNode(NodeConfig node) {
+        return nodes.get(node);
     }
 
     NodeConfig getGateway(int index) {

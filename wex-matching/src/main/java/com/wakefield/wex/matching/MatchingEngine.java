@@ -149,8 +149,8 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return state.getMarketStatus();
     }
 
-    public boolean isMemberBlocked(long memberId) {
-        return state.blockedMemberIds.contains(memberId);
+    public List<Long> getBlockedMemberIds() {
+        return List.copyOf(state.blockedMemberIds);
     }
 
     /** Returns whether the {@code AuditInput} of {@code commandId}, and thus the whole command, has been applied. */

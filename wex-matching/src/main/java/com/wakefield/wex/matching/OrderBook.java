@@ -57,6 +57,11 @@ public final class OrderBook {
         return status;
     }
 
+    /** Returns whether the symbol has a halt of its own, whatever the status of the market. */
+    public boolean isHalted() {
+        return isHalted;
+    }
+
     /** Returns the width of the price collar, or 0 if there is none. */
     public int getCollarBasisPoints() {
         return collarBasisPoints;

@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
 final class PartitionState implements StateMachine {
-    private static final int SNAPSHOT_VERSION = 2;
+    private static final int SNAPSHOT_VERSION = 3;
+    private static final int VERSION_WITHOUT_AUDIT_TRAIL = 2;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -40,6 +42,7 @@ final class PartitionState implements StateMachine {
     private final OpenBlocks openBlocks = new OpenBlocks();
     private final SessionTable<SessionReports> reportsBySession = new SessionTable<>(SessionReports::new);
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
+    private final AuditTrail auditTrail = new AuditTrail();
     private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
@@ -50,6 +53,10 @@ final class PartitionState implements StateMachine {
 
     MatchingEngine getEngine() {
         return engine;
+    }
+
+    AuditTrail getAuditTrail() {
+        return auditTrail;
     }
 
     void setListener(@Nullable Listener listener) {
@@ -104,12 +111,17 @@ final class PartitionState implements StateMachine {
             getReports(session).writeTo(snapshot);
         }
         openBlocks.writeTo(snapshot);
+        auditTrail.writeTo(snapshot);
         engine.writeSnapshot(snapshot);
     }
 
     @Override
     public void readSnapshot(DataInput snapshot) throws IOException {
-        FormatVersions.check("the partition snapshot", snapshot.readInt(), SNAPSHOT_VERSION);
+        int version = snapshot.readInt();
+        boolean hasAuditTrail = version != VERSION_WITHOUT_AUDIT_TRAIL;
+        if (hasAuditTrail) {
+            FormatVersions.check("the partition snapshot", version, SNAPSHOT_VERSION);
+        }
         stateHash = snapshot.readLong();
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
             sequencesByLinkId.put(snapshot.readLong(), snapshot.readLong());
@@ -118,6 +130,9 @@ final class PartitionState implements StateMachine {
             getReports(snapshot.readInt()).readFrom(snapshot);
         }
         openBlocks.readFrom(snapshot);
+        if (hasAuditTrail) {
+            auditTrail.readFrom(snapshot);
+        }
         engine.readSnapshot(snapshot);
     }
 
@@ -132,6 +147,8 @@ final class PartitionState implements StateMachine {
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
             listener.onLogin(input.decode(loginDecoder).session());
+        } else if (input.getType() == AuditInputDecoder.TEMPLATE_ID) {
+            auditTrail.addRecord(timestampNs, input);
         }
     }
 

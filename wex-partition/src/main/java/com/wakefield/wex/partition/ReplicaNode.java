@@ -1,6 +1,7 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
@@ -16,6 +17,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.Node.Role;
 import java.util.List;
 
 /**
@@ -26,6 +28,7 @@ public final class ReplicaNode implements ManagedNode {
     private final int partition;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
+    private final CommandService commandService;
     private final LinkServer linkServer;
 
     public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
@@ -38,6 +41,7 @@ public final class ReplicaNode implements ManagedNode {
         this.replica =
                 new Replica<>(loop, disk, createOptions(config, node, logSizes), PartitionState::new, new Listener());
         this.sequencer = new Sequencer(replica, config, partition);
+        this.commandService = new CommandService(loop, replica, sequencer, config, partition);
         this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
         replica.getStateMachine().getEngine().reserveCapacity(config.settings().reservedOrders());
         loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
@@ -64,6 +68,16 @@ public final class ReplicaNode implements ManagedNode {
     @Override
     public boolean isReady() {
         return replica.getServingRole() != ReplicaRole.RECOVERING && replica.hasCompleteHistory();
+    }
+
+    @Override
+    public void registerOperations(OperationRegistry registry) {
+        commandService.registerOperations(registry);
+    }
+
+    @Override
+    public void onConfigChange(ClusterConfig newConfig) {
+        commandService.onConfigChange(newConfig);
     }
 
     @Override
@@ -123,6 +137,7 @@ public final class ReplicaNode implements ManagedNode {
             checkJournalIdentity();
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 sequencer.start();
+                commandService.journalStartOfDay();
             }
             linkServer.onServingRoleChange();
         }

@@ -1,14 +1,12 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
@@ -19,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what the primary journals: reference data, mass cancel steps, and each gateway input exactly once.
+ * Decides what the primary journals: mass cancel steps, and each gateway input exactly once.
  *
  * <p>A run of inputs from one gateway is followed, in the same entry, by the sequence number of its last input. After a
  * failover or a broken link, a gateway simply resends all that is unacknowledged, and this class skips what the journal
@@ -58,7 +56,7 @@ final class Sequencer {
         this.partition = partition;
     }
 
-    /** Call this on becoming the serving primary, when every entry is applied. Journals any missing reference data. */
+    /** Call this on becoming the serving primary, when every entry is applied. Starts an empty journal. */
     void start() {
         progressByLinkId.clear();
         openRun = null;
@@ -73,19 +71,6 @@ final class Sequencer {
                     .partition(partition);
             appendOwnInput(input);
         }
-        for (Listing listing : config.listings()) {
-            long symbol = Symbols.encode(listing.symbol());
-            if (listing.partition() == partition && engine.findBook(symbol) == null) {
-                appendOwnInput(
-                        ControlInputs.encodeSymbolRules(symbol, listing.referencePrice(), listing.collarBasisPoints()));
-            }
-        }
-        // Rules that the journal has are kept: an operator's command may be newer than this node's files.
-        config.getSessionRules().forEach((session, rules) -> {
-            if (engine.findSessionRules(session) == null) {
-                appendOwnInput(ControlInputs.encodeSessionRules(session, rules));
-            }
-        });
         int recoveryNumber = Recoveries.getRecoveryNumber(replica.getServingEpoch());
         if (recoveryNumber > engine.getRecoveryNumber()) {
             appendOwnInput(ControlInputs.encodeRecovery(recoveryNumber));

@@ -16,13 +16,14 @@ class ChaosIT extends SystemTestBase {
     }
 
     @Test
-void shouldKeepEveryPromiseWhileFixGatewaysFailOver() {
-String chaos = CHAOS.replace("--fix-shards 0", "--fix-shards 1 --fix-sessions 20");
+    void shouldKeepEveryPromiseWhileFixGatewaysFailOver() {
+        String chaos = CHAOS.replace("--fix-shards 0", "--fix-shards 1 --fix-sessions 20");
 
-assertThat(runWex(chaos + allocatePorts() + " --seconds 20 --scenario fix-failover")).contains("fix-gateway wipe-disk", "Result: clean; 6 faults");
-}
+        assertThat(runWex(chaos + allocatePorts() + " --seconds 20 --scenario fix-failover"))
+                .contains("fix-gateway wipe-disk", "Result: clean; 6 faults");
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(strings = {"hot-symbol-failover", "lagging-subscribers", "retry-storm", "replica-set-kill"})
     void shouldKeepEveryPromiseInANamedScenario(String scenario) {
         assertThat(runWex(CHAOS + allocatePorts() + " --seconds 10 --scenario " + scenario))

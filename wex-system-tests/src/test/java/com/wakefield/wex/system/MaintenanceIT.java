@@ -1,13 +1,13 @@
 package com.wakefield.wex.system;
 
-import org.agrona.IoUtil;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.function.Predicate;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package com.wakefield.wex.system;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.SessionOptions;
@@ -20,6 +19,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;

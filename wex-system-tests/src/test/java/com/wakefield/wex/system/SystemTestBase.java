@@ -5,7 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.wakefield.wex.cli.cluster.LoopbackPorts;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigStore;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +62,12 @@ abstract class SystemTestBase {
     /** Runs a command that must succeed, and returns its standard output. */
     String runWex(String commandLine) {
         return startWex(commandLine).expectSuccess().readOutput();
+    }
+
+    /** Copies the files of D that another machine needs. */
+    void copyClusterDirectory(String name) throws IOException {
+        new ConfigStore(workingDirectory.resolve("D")).loadVersion().files().write(workingDirectory.resolve(name));
+        Files.copy(workingDirectory.resolve("D/cluster.secret"), workingDirectory.resolve(name + "/cluster.secret"));
     }
 
     List<JsonNode> findNodes(Predicate<JsonNode> filter) {

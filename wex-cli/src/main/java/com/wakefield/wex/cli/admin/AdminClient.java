@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 public final class AdminClient implements AutoCloseable {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final ConfigClient configClient;
-    private final Credentials operator;
+    private Credentials operator;
     private final Duration timeout;
 
     public AdminClient(ConfigVersion localVersion, Credentials operator, Duration timeout) {
@@ -48,12 +48,12 @@ public final class AdminClient implements AutoCloseable {
      * Changes the configuration of every node. {@code editor} rewrites files in a temporary copy of the current one.
      */
     public Publication publishConfig(Consumer<ClusterDirectory> editor) {
-        return configClient.publishChange(editor);
+        return adoptOwnSecret(configClient.publishChange(editor));
     }
 
     /** Changes the configuration of every node to the files of the local cluster directory. */
     Publication publishLocalFiles() {
-        return configClient.publishLocalFiles();
+        return adoptOwnSecret(configClient.publishLocalFiles());
     }
 
     public String getOperatorName() {
@@ -104,6 +104,15 @@ public final class AdminClient implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+    }
+
+    /** The change may have rotated it. */
+    private Publication adoptOwnSecret(Publication publication) {
+        operator = configClient.getVersion().operators().stream()
+                .filter(candidate -> candidate.username().equals(operator.username()))
+                .findFirst()
+                .orElse(operator);
+        return publication;
     }
 
     private <R> NodeReplies<R> collectReplies(Map<NodeConfig, CompletableFuture<R>> futures) {

@@ -40,6 +40,7 @@ final class StartCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        boolean isNew = !ClusterDirectory.exists(directoryOption.getPath());
         ClusterDirectory directory = openOrCreateDirectory();
         LocalCluster cluster = new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node));
         try {
@@ -54,7 +55,8 @@ final class StartCommand implements Callable<Integer> {
         }
         spec.commandLine()
                 .getErr()
-                .println("all " + directory.getNodes().size() + " nodes are ready; the market is open");
+                .println("all " + directory.getNodes().size() + " nodes are ready"
+                        + (isNew ? "; the market is open" : ""));
         spec.commandLine()
                 .getErr()
                 .println("console: "

@@ -6,11 +6,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.transport.Disk;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,9 +21,6 @@ import picocli.CommandLine.Spec;
         description =
                 "Prints one replica's journal, one input per line, after its entry's position, epoch and UTC time.")
 final class DumpCommand implements Runnable {
-    private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
-                    "uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSSX", Locale.ROOT)
-            .withZone(ZoneOffset.UTC);
     private static final int FLUSH_LENGTH = 64 * 1024;
 
     private final Frame input = new Frame();
@@ -79,7 +72,7 @@ final class DumpCommand implements Runnable {
             return;
         }
         String prefix = "position=" + entry.getPosition() + " epoch=" + entry.getEpoch() + " time="
-                + TIME_FORMAT.format(Instant.EPOCH.plusNanos(entry.getTimestampNs())) + " ";
+                + Timestamps.format(entry.getTimestampNs()) + " ";
         Consumer<String> printer = text -> lines.append(prefix).append(text).append('\n');
         if (entry.getPayloadLength() == 0 && session == null && symbol == null) {
             printer.accept("empty");

@@ -47,6 +47,7 @@ public final class AddNodeCommand extends TopologyCommand {
     protected void runCommand(AdminClient client) throws InterruptedException {
         changeNodes(client, this::addNode);
         startNodes(client, List.of(name));
+        recordCommand(client);
     }
 
     private List<NodeConfig> addNode(ClusterFile file) {

@@ -45,5 +45,6 @@ public final class DrainCommand extends AdminSubcommand {
                     "still draining");
             printProgress(node.name() + " is drained");
         }
+        recordCommand(client);
     }
 }

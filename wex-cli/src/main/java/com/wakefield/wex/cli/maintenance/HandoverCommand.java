@@ -41,5 +41,6 @@ public final class HandoverCommand extends AdminSubcommand {
                     "still the primary, because no backup has caught up");
             printProgress(primary.name() + " has handed over");
         }
+        recordCommand(client);
     }
 }

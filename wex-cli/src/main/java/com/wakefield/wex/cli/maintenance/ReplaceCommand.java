@@ -44,6 +44,7 @@ public final class ReplaceCommand extends TopologyCommand {
                         .map(node -> selected.contains(node) ? createReplacement(node) : node)
                         .toList());
         startNodes(client, selected.stream().map(NodeConfig::name).toList());
+        recordCommand(client);
     }
 
     private void requireIndependentPeers(ClusterConfig config, NodeConfig node, List<NodeConfig> selected) {

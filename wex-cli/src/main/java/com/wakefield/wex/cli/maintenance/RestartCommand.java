@@ -53,6 +53,7 @@ public final class RestartCommand extends AdminSubcommand {
             restartNodes(client, control, step);
         }
         printProgress("restarted " + selected.size() + " nodes");
+        recordCommand(client);
     }
 
     /** Drained nodes go first, which restores redundancy. A primary goes last, so that its set hands over only once. */

@@ -1,17 +1,20 @@
 package com.wakefield.wex.cli.maintenance;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.MaintenanceOperations;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 
 /** A command that changes the nodes of the cluster file, and then starts the new ones if they are on this machine. */
-abstract class TopologyCommand extends AdminSubcommand {
+public abstract class TopologyCommand extends AdminSubcommand {
     @Mixin
     private StartTimeoutOption startTimeout;
 
@@ -22,7 +25,13 @@ abstract class TopologyCommand extends AdminSubcommand {
                 .requireComplete();
     }
 
-    final void startNodes(AdminClient client, List<String> names) throws InterruptedException {
+    /** Waits until {@code nodes} are ready, on whichever host they run. */
+    protected final void waitUntilReady(AdminClient client, List<NodeConfig> nodes) throws InterruptedException {
+        new NodeControl(client)
+                .waitUntil(nodes, MaintenanceOperations.NodeState::ready, startTimeout.getTimeout(), "not ready");
+    }
+
+    protected final void startNodes(AdminClient client, List<String> names) throws InterruptedException {
         ClusterDirectory directory = client.getDirectory();
         List<NodeConfig> nodes =
                 names.stream().map(directory.clusterFile()::getNode).toList();
@@ -30,8 +39,10 @@ abstract class TopologyCommand extends AdminSubcommand {
             new DetachedNodes(directory, nodes).startNodes(startTimeout.getTimeout());
             printProgress("started " + NodeControl.formatNames(nodes));
         } else {
-            printProgress("copy " + directory.path() + " to " + nodes.get(0).host() + ", and start "
-                    + NodeControl.formatNames(nodes) + " there with 'wex node'");
+            nodes.stream()
+                    .collect(groupingBy(NodeConfig::host))
+                    .forEach((host, hostNodes) -> printProgress("copy " + directory.path() + " to " + host
+                            + ", and start " + NodeControl.formatNames(hostNodes) + " there with 'wex node'"));
         }
     }
 }

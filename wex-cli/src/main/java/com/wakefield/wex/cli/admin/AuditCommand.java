@@ -1,0 +1,58 @@
+package com.wakefield.wex.cli.admin;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.joining;
+
+import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.partition.MarketOperations.AuditRecord;
+import com.wakefield.wex.partition.MarketOperations.AuditRecords;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine.Command;
+
+/** {@code wex admin audit}. */
+@Command(name = "audit", description = "Shows the day's commands, who gave them, and which partitions lack them.")
+final class AuditCommand extends AdminSubcommand {
+    @Override
+    protected void runCommand(AdminClient client) {
+        printAuditTrail(client, getOutput());
+    }
+
+    static void printAuditTrail(AdminClient client, PrintWriter output) {
+        NodeReplies<AuditRecords> trails =
+                new Primaries(client).callPrimaries(MarketOperations.READ_AUDIT_TRAIL, new Empty());
+        Map<Long, AuditRecord> recordsById = new LinkedHashMap<>();
+        Map<Long, Set<NodeConfig>> missingPrimariesById = new HashMap<>();
+        trails.replies().forEach((primary, trail) -> {
+            for (AuditRecord record : trail.records()) {
+                recordsById.putIfAbsent(record.commandId(), record);
+                missingPrimariesById
+                        .computeIfAbsent(
+                                record.commandId(),
+                                id -> new LinkedHashSet<>(trails.replies().keySet()))
+                        .remove(primary);
+            }
+        });
+        TextTable table = new TextTable("TIME", "OPERATOR", "MISSING_IN", "COMMAND");
+        recordsById.values().stream()
+                .sorted(comparingLong(AuditRecord::timestampNs))
+                .forEach(record -> table.addRow(
+                        Instant.ofEpochMilli(NANOSECONDS.toMillis(record.timestampNs())),
+                        record.operator(),
+                        missingPrimariesById.getOrDefault(record.commandId(), Set.of()).stream()
+                                .map(primary -> Integer.toString(primary.partition()))
+                                .collect(joining(",")),
+                        record.text()));
+        table.print(output);
+        Primaries.requireAll(trails);
+    }
+}

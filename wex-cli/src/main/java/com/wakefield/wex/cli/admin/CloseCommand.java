@@ -1,0 +1,19 @@
+package com.wakefield.wex.cli.admin;
+
+import com.wakefield.wex.config.MarketCommand;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code wex admin close}. */
+@Command(
+        name = "close",
+        description = "Closes the market, expires all orders, and exports the day's trades to D/days/DAY/trades.csv.")
+final class CloseCommand extends AdminSubcommand {
+    @Override
+    protected void runCommand(AdminClient client) throws IOException {
+        journalCommands(client, List.of(MarketCommand.forMarket(MarketCommand.Action.CLOSE)));
+        TradeExport export = new TradeExport(client, new Primaries(client).waitForSettledStatuses());
+        getOutput().println(export.writeFile(this::printProgress));
+    }
+}

@@ -1,0 +1,32 @@
+package com.wakefield.wex.cli.admin;
+
+import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import picocli.CommandLine.Command;
+
+/** {@code wex admin status}. */
+@Command(name = "status", description = "Shows the state of the market in each partition.")
+final class MarketStatusCommand extends AdminSubcommand {
+    @Override
+    protected void runCommand(AdminClient client) {
+        NodeReplies<PartitionStatus> statuses =
+                new Primaries(client).callPrimaries(MarketOperations.READ_STATUS, new Empty());
+        TextTable table = new TextTable(
+                "PARTITION", "DAY", "MARKET", "SYMBOLS", "OPEN_ORDERS", "TRADES", "HALTED_SYMBOLS", "BLOCKED_MEMBERS");
+        statuses.replies()
+                .forEach((primary, status) -> table.addRow(
+                        primary.partition(),
+                        status.tradingDay(),
+                        EnumNames.format(status.marketStatus()),
+                        status.symbols().size(),
+                        status.restingOrderCount(),
+                        status.countTrades(),
+                        String.join(",", status.listHaltedSymbols()),
+                        String.join(",", status.listBlockedMembers(client.getConfig()))));
+        table.print(getOutput());
+        Primaries.requireAll(statuses);
+    }
+}

@@ -1,0 +1,143 @@
+package com.wakefield.wex.cli.admin;
+
+import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.CredentialsFile;
+import com.wakefield.wex.config.DisabledMembersFile;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.config.MarketCommand.Action;
+import com.wakefield.wex.config.Names;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change who may log in. They write new passwords to credentials.csv, and never print them. */
+final class MemberCommands {
+    private MemberCommands() {}
+
+    @Command(name = "add-member", description = "Adds a member, or accounts to a member, and prints its accounts.")
+    static final class AddMember extends AdminSubcommand {
+        @Parameters(paramLabel = "MEMBER")
+        private String member;
+
+        @Option(
+                names = "--accounts",
+                paramLabel = "PROTOCOL",
+                split = ",",
+                defaultValue = "native,drop-copy",
+                description = "The accounts that the member has at least afterwards: native, fix, drop-copy,"
+                        + " fix-drop-copy, itch or feed, each as often as needed (default: ${DEFAULT-VALUE}).")
+        private List<String> protocolNames;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            changeConfig(client, draft -> editAccounts(draft, this::addAccounts));
+            TextTable table = new TextTable("SESSION", "PROTOCOL", "USERNAME");
+            for (Account account : listOwnAccounts(client.getConfig().accounts())) {
+                table.addRow(
+                        account.session(),
+                        EnumNames.format(account.protocol()),
+                        account.credentials().username());
+            }
+            table.print(getOutput());
+            printProgress("the passwords are in " + client.getDirectory().path().resolve(CredentialsFile.NAME));
+        }
+
+        private void addAccounts(List<Account> accounts) {
+            List<Account> ownAccounts = listOwnAccounts(accounts);
+            if (ownAccounts.isEmpty()) {
+                Names.requireValid(member);
+            }
+            List<AccessProtocol> missingProtocols = new ArrayList<>();
+            protocolNames.forEach(name -> missingProtocols.add(EnumNames.parse(name, AccessProtocol.values())));
+            ownAccounts.forEach(account -> missingProtocols.remove(account.protocol()));
+            for (AccessProtocol protocol : missingProtocols) {
+                accounts.add(Accounts.generateNextAccount(accounts, member, protocol, new SecureRandom()));
+            }
+        }
+
+        private List<Account> listOwnAccounts(List<Account> accounts) {
+            return accounts.stream()
+                    .filter(account -> account.member().equals(member))
+                    .toList();
+        }
+    }
+
+    @Command(
+            name = "disable-member",
+            description = "Ends and refuses all logins of a member, and operates its kill switch.")
+    static final class DisableMember extends AdminSubcommand {
+        @Parameters(paramLabel = "MEMBER")
+        private String member;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            changeConfig(
+                    client,
+                    draft -> editDisabledMembers(draft, member, Set::add),
+                    new MarketCommand(Action.BLOCK, member));
+        }
+    }
+
+    @Command(name = "enable-member", description = "Lets a member log in again, and releases its kill switch.")
+    static final class EnableMember extends AdminSubcommand {
+        @Parameters(paramLabel = "MEMBER")
+        private String member;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            changeConfig(
+                    client,
+                    draft -> editDisabledMembers(draft, member, Set::remove),
+                    new MarketCommand(Action.UNBLOCK, member));
+        }
+    }
+
+    @Command(name = "rotate-credential", description = "Gives an account a new password, and ends its connections.")
+    static final class RotateCredential extends AdminSubcommand {
+        @Parameters(paramLabel = "USERNAME")
+        private String username;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            changeConfig(client, draft -> editAccounts(draft, this::rotatePassword));
+            printProgress(
+                    "the new password is in " + client.getDirectory().path().resolve(CredentialsFile.NAME));
+        }
+
+        private void rotatePassword(List<Account> accounts) {
+            Account account = accounts.stream()
+                    .filter(candidate -> candidate.credentials().username().equals(username))
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new IllegalArgumentException(CredentialsFile.NAME + " has no username '" + username + "'"));
+            accounts.set(
+                    accounts.indexOf(account),
+                    account.withPassword(Accounts.generatePassword(account.protocol(), new SecureRandom())));
+        }
+    }
+
+    private static void editAccounts(ClusterDirectory draft, Consumer<List<Account>> editor) {
+        List<Account> accounts = new ArrayList<>(draft.loadConfig().accounts());
+        editor.accept(accounts);
+        CredentialsFile.write(draft.path().resolve(CredentialsFile.NAME), accounts);
+    }
+
+    private static void editDisabledMembers(
+            ClusterDirectory draft, String member, BiConsumer<Set<String>, String> editor) {
+        List<Account> accounts = draft.loadConfig().accounts();
+        Set<String> members = DisabledMembersFile.read(draft.path(), accounts);
+        editor.accept(members, Accounts.requireMember(accounts, member));
+        DisabledMembersFile.write(draft.path(), members);
+    }
+}

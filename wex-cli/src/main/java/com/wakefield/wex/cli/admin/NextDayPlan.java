@@ -1,0 +1,67 @@
+package com.wakefield.wex.cli.admin;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.config.MarketCommand.Action;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.Symbols;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Derives the next day's reference data from the partitions' state at the close. */
+record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
+    /** The old weights count as this many events per symbol, so that a day with little trading does not erase them. */
+    private static final int PRIOR_EVENTS_PER_SYMBOL = 10;
+
+    private static final MathContext WEIGHT_PRECISION = new MathContext(4);
+
+    /** Returns the listings with their measured share of the load, and their last price as the reference price. */
+    List<Listing> rebalanceListings(int partitionCount) {
+        Map<Long, SymbolStatus> statusesBySymbol = statuses.stream()
+                .flatMap(status -> status.symbols().stream())
+                .collect(toMap(SymbolStatus::symbol, status -> status));
+        double oldTotalWeight =
+                config.listings().stream().mapToDouble(Listing::weight).sum();
+        double priorEventCount =
+                (double) PRIOR_EVENTS_PER_SYMBOL * config.listings().size();
+        double totalEventCount = priorEventCount
+                + statusesBySymbol.values().stream()
+                        .mapToLong(SymbolStatus::eventCount)
+                        .sum();
+        List<Listing> listings = new ArrayList<>();
+        for (Listing listing : config.listings()) {
+            long symbol = Symbols.encode(listing.symbol());
+            SymbolStatus status = statusesBySymbol.getOrDefault(symbol, new SymbolStatus(symbol, false, 0, 0, 0));
+            double eventCount = status.eventCount() + priorEventCount * listing.weight() / oldTotalWeight;
+            listings.add(new Listing(
+                    listing.symbol(),
+                    status.tradeCount() == 0 ? listing.referencePrice() : status.lastTradePrice(),
+                    new BigDecimal(eventCount / totalEventCount, WEIGHT_PRECISION).doubleValue(),
+                    NodeConfig.NO_PARTITION,
+                    listing.collarBasisPoints()));
+        }
+        return Listings.assignPartitions(listings, partitionCount);
+    }
+
+    /** The day starts closed. Symbols' halts and kill switches last until an operator ends them. */
+    List<MarketCommand> listStartOfDayCommands() {
+        Set<MarketCommand> commands = new LinkedHashSet<>(List.of(MarketCommand.forMarket(Action.CLOSE)));
+        for (PartitionStatus status : statuses) {
+            status.listHaltedSymbols().forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
+            status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
+        }
+        return List.copyOf(commands);
+    }
+}

@@ -1,0 +1,83 @@
+package com.wakefield.wex.cli.admin;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.SavedEntriesDecoder;
+import com.wakefield.wex.protocol.codec.SubscribeJournalEncoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Streams a partition's saved journal from one replica, over the link that publishers use. */
+final class RemoteJournal implements ConnectionHandler {
+    private final long endPosition;
+    private final Consumer<LogRecord> entryHandler;
+    private final SavedEntriesDecoder decoder = new SavedEntriesDecoder();
+    private final LogRecord entry = new LogRecord();
+    private long position;
+    private long lastProgressNs = System.nanoTime();
+    private String failure = "timeout";
+
+    private RemoteJournal(long endPosition, Consumer<LogRecord> entryHandler) {
+        this.endPosition = endPosition;
+        this.entryHandler = entryHandler;
+    }
+
+    /** Passes every entry before {@code endPosition} to {@code entryHandler}, or throws an IllegalStateException. */
+    static void readEntries(
+            ClusterConfig config,
+            NodeConfig replica,
+            long endPosition,
+            Duration idleTimeout,
+            Consumer<LogRecord> entryHandler) {
+        RemoteJournal journal = new RemoteJournal(endPosition, entryHandler);
+        try (EventLoop loop = new EventLoop(new SystemPlatform())) {
+            Connection connection = loop.connect(
+                    replica.getEndpoint(Service.LINK),
+                    ConnectionOptions.INTERNAL,
+                    new Credentials("wex-admin", config.clusterSecret()),
+                    journal);
+            loop.runUntil(
+                    () -> journal.position >= endPosition
+                            || connection.isClosed()
+                            || System.nanoTime() - journal.lastProgressNs > idleTimeout.toNanos(),
+                    0);
+        }
+        if (journal.position < endPosition) {
+            throw new IllegalStateException("cannot read the journal of " + replica.name() + " past position "
+                    + journal.position + " (" + journal.failure + "); repeat the command");
+        }
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        connection.append(new SubscribeJournalEncoder()).epoch(0).seenEpoch(0).position(0);
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+        if (frame.getType() == SavedEntriesDecoder.TEMPLATE_ID) {
+            int endOffset = frame.getOffset() + frame.getLength();
+            int offset = frame.getPayloadOffset(decoder);
+            for (; offset < endOffset && position < endPosition; offset += entry.getLength()) {
+                entryHandler.accept(entry.wrap(frame.getBuffer(), offset));
+                position = entry.getEndPosition();
+            }
+            lastProgressNs = System.nanoTime();
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, DisconnectReason reason, String message) {
+        failure = message;
+    }
+}

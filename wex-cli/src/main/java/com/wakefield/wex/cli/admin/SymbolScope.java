@@ -1,0 +1,46 @@
+package com.wakefield.wex.cli.admin;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.MarketCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Some symbols, or the market. The market needs its own option, so that an empty shell variable cannot halt it. */
+final class SymbolScope {
+    @Parameters(paramLabel = "SYMBOL", arity = "1..*")
+    private List<String> symbols = new ArrayList<>();
+
+    @Option(names = "--market", description = "The whole market.")
+    private boolean market;
+
+    List<MarketCommand> createCommands(MarketCommand.Action action, ClusterConfig config) {
+        requireListed(config);
+        return market
+                ? List.of(MarketCommand.forMarket(action))
+                : symbols.stream()
+                        .map(symbol -> new MarketCommand(action, symbol))
+                        .toList();
+    }
+
+    Predicate<Listing> createFilter(ClusterConfig config) {
+        requireListed(config);
+        return listing -> market || symbols.contains(listing.symbol());
+    }
+
+    private void requireListed(ClusterConfig config) {
+        Set<String> listedSymbols =
+                config.listings().stream().map(Listing::symbol).collect(toSet());
+        for (String symbol : symbols) {
+            if (!listedSymbols.contains(symbol)) {
+                throw new IllegalArgumentException("symbol '" + symbol + "' is not listed");
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.gateway.TestExchange.TRADING_DAY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.admin.Operation;
+import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.gateway.TestMember.Received;
+import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.partition.MarketOperations.AuditRecord;
+import com.wakefield.wex.partition.MarketOperations.Command;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class OperatorCommandsTest {
+    private static final Command HALT_ACME =
+            new Command(7, TRADING_DAY, "halt ACME", 0, List.of(new MarketCommand(MarketCommand.Action.HALT, "ACME")));
+    private static final Command RESUME_ACME = new Command(
+            8, TRADING_DAY, "resume ACME", 0, List.of(new MarketCommand(MarketCommand.Action.RESUME, "ACME")));
+    private static final Command APPLY_REVISION_1 = new Command(9, TRADING_DAY, "publish-config", 1, List.of());
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final ClusterConfig config = exchange.getConfig();
+    private final TestMember member = exchange.logIn(1);
+
+    @Test
+    void shouldKeepACommandAndItsOperatorThroughAFailoverAndStillCancel() {
+        member.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+        callPrimary(MarketOperations.EXECUTE, HALT_ACME);
+
+        replacePrimary();
+        member.enter(2, ACME, Side.BUY, 100);
+        member.getSession().cancel(1, ACME);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .containsExactly(ReportType.ACCEPTED, ReportType.REJECTED, ReportType.CANCELED);
+        assertThat(readAuditTrail())
+                .extracting(AuditRecord::operator, AuditRecord::text)
+                .containsExactly(tuple("operator-1", "halt ACME"));
+    }
+
+    @Test
+    void shouldIgnoreALateRetryOfACommand() {
+        callPrimary(MarketOperations.EXECUTE, HALT_ACME);
+        callPrimary(MarketOperations.EXECUTE, RESUME_ACME);
+        callPrimary(MarketOperations.EXECUTE, HALT_ACME);
+
+        member.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).containsExactly(ReportType.ACCEPTED);
+        assertThat(readAuditTrail()).hasSize(2);
+    }
+
+    @Test
+    void shouldNotConfirmACommandThatOnlyThePrimaryHas() {
+        NodeConfig primary = exchange.getPrimary(0);
+        exchange.getReplicas(0).stream()
+                .filter(node -> !node.equals(primary))
+                .forEach(node -> exchange.getProcess(node).pause());
+
+        assertThatThrownBy(() -> callPrimary(MarketOperations.EXECUTE, HALT_ACME))
+                .hasRootCauseMessage("no longer the primary");
+    }
+
+    @Test
+    void shouldJournalNothingOfAnInvalidOrPrematureCommand() {
+        List<MarketCommand> badSymbol = List.of(new MarketCommand(MarketCommand.Action.HALT, "TOOLONGSYMBOL"));
+        for (Command command : List.of(
+                new Command(1, TRADING_DAY, "", 0, badSymbol),
+                new Command(2, TRADING_DAY - 1, "", 0, List.of()),
+                APPLY_REVISION_1)) {
+            assertThatThrownBy(() -> callPrimary(MarketOperations.EXECUTE, command))
+                    .isInstanceOf(OperationException.class);
+        }
+
+        exchange.runForMs(50);
+        assertThat(readAuditTrail()).isEmpty();
+    }
+
+    @Test
+    void shouldKeepANewLimitWhenAReplicaWithOlderFilesBecomesThePrimary() {
+        MemberRules rules = new MemberRules("member-1", 99, 0, 0, SelfTradePrevention.NONE, 0);
+        applyRevision1(List.of(exchange.getPrimary(0)), config.accounts(), List.of(rules));
+        callPrimary(MarketOperations.EXECUTE, APPLY_REVISION_1);
+
+        replacePrimary();
+        member.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReports()).extracting(Received::reason).containsExactly(Reason.QUANTITY_LIMIT);
+    }
+
+    @Test
+    void shouldEndOnlyTheSessionWhosePasswordWasRotated() {
+        TestMember other = exchange.logIn(2);
+        List<Account> accounts = new ArrayList<>(config.accounts());
+        accounts.set(0, accounts.get(0).withPassword("rotated"));
+
+        applyRevision1(config.getNodes(NodeKind.GATEWAY), accounts, List.of());
+
+        assertThat(member.getTerminationCause()).contains("the password has been revoked");
+        assertThat(other.getSession().isLoggedIn()).isTrue();
+    }
+
+    @Test
+    void shouldExtendAConnectedDropCopyToANewSessionOfItsMember() {
+        TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION);
+        List<Account> accounts = new ArrayList<>(config.accounts());
+        Account added = Accounts.generateNextAccount(accounts, "member-1", AccessProtocol.NATIVE, new Random(1));
+        accounts.add(added);
+        applyRevision1(config.getNodes(NodeKind.GATEWAY), accounts, List.of());
+
+        TestMember trader =
+                exchange.connect(new SessionOptions(exchange.getGatewayEndpoints(), added.credentials(), TRADING_DAY));
+        exchange.waitUntil(trader.getSession()::isLoggedIn);
+        trader.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(trader);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ReportType.ACCEPTED);
+    }
+
+    private void applyRevision1(List<NodeConfig> nodes, List<Account> accounts, List<MemberRules> members) {
+        ClusterConfig changed = new ClusterConfig(
+                TRADING_DAY,
+                config.settings(),
+                config.nodes(),
+                config.listings(),
+                accounts,
+                config.clusterSecret(),
+                config.tls(),
+                members,
+                List.of(),
+                1);
+        nodes.forEach(node ->
+                exchange.getProcess(node).execute(() -> exchange.getNode(node).onConfigChange(changed)));
+        exchange.runForMs(50);
+    }
+
+    private void replacePrimary() {
+        NodeConfig primary = exchange.getPrimary(0);
+        exchange.getProcess(primary).crash();
+        exchange.runForMs(500);
+        exchange.start(primary);
+    }
+
+    private List<AuditRecord> readAuditTrail() {
+        return callPrimary(MarketOperations.READ_AUDIT_TRAIL, new Empty()).records();
+    }
+
+    private <Q extends Record, R extends Record> R callPrimary(Operation<Q, R> called, Q request) {
+        List<CompletableFuture<?>> replies = new ArrayList<>();
+        exchange.getNode(exchange.getPrimary(0)).registerOperations(new OperationRegistry() {
+            @Override
+            public <A extends Record, B extends Record> void registerAsync(
+                    Operation<A, B> operation, OperationRegistry.Handler<A, CompletableFuture<B>> handler) {
+                if (operation.name().equals(called.name())) {
+                    replies.add(handler.handleRequest(
+                            "operator-1", operation.requestType().cast(request)));
+                }
+            }
+        });
+        exchange.waitUntil(replies.get(0)::isDone);
+        return called.replyType().cast(replies.get(0).join());
+    }
+}

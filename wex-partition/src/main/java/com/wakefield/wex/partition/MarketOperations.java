@@ -1,0 +1,79 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.admin.Operation;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Symbols;
+import java.util.List;
+
+/** What operators ask of a partition. Only its primary answers. */
+public final class MarketOperations {
+    /** Journals a command unless the journal has its ID, and replies once it is saved and applied. */
+    public static final Operation<Command, Empty> EXECUTE =
+            new Operation<>("execute-command", Command.class, Empty.class);
+
+    public static final Operation<Empty, PartitionStatus> READ_STATUS =
+            new Operation<>("read-market-status", Empty.class, PartitionStatus.class);
+
+    public static final Operation<Empty, AuditRecords> READ_AUDIT_TRAIL =
+            new Operation<>("read-audit-trail", Empty.class, AuditRecords.class);
+
+    /** The most characters that a command's text may have. */
+    public static final int MAX_TEXT_LENGTH = 2_000;
+
+    /**
+     * One invocation of {@code wex admin}.
+     *
+     * @param text what the audit trail shows
+     * @param configRevision if not 0, the primary first journals the listings and limits of this revision or a later
+     *     one
+     */
+    public record Command(
+            long commandId, int tradingDay, String text, long configRevision, List<MarketCommand> marketCommands) {}
+
+    /**
+     * A partition's state after the journal up to {@code position}.
+     *
+     * @param canceling whether a mass cancel, a kill switch or the close is still canceling orders
+     */
+    public record PartitionStatus(
+            int tradingDay,
+            long position,
+            MarketStatus marketStatus,
+            int restingOrderCount,
+            boolean canceling,
+            List<Long> blockedMemberIds,
+            List<SymbolStatus> symbols) {
+        public long countTrades() {
+            return symbols.stream().mapToLong(SymbolStatus::tradeCount).sum();
+        }
+
+        public List<String> listHaltedSymbols() {
+            return symbols.stream()
+                    .filter(SymbolStatus::halted)
+                    .map(status -> Symbols.decode(status.symbol()))
+                    .toList();
+        }
+
+        public List<String> listBlockedMembers(ClusterConfig config) {
+            return config.getMemberRules().values().stream()
+                    .filter(rules -> blockedMemberIds.contains(rules.getMemberId()))
+                    .map(MemberRules::member)
+                    .toList();
+        }
+    }
+
+    /** One symbol's day so far. {@code halted} is its own halt, whatever the state of the market. */
+    public record SymbolStatus(long symbol, boolean halted, long eventCount, long tradeCount, int lastTradePrice) {}
+
+    /** A journaled command. {@code timestampNs} is that of its journal entry. */
+    public record AuditRecord(long commandId, long timestampNs, String operator, String text) {}
+
+    /** The day's commands, in journal order. */
+    public record AuditRecords(List<AuditRecord> records) {}
+
+    private MarketOperations() {}
+}
