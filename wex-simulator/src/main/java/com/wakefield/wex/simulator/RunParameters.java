@@ -1,5 +1,7 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.ReplyPolicy;
@@ -14,8 +16,13 @@ record RunParameters(
         LogSizes logSizes,
         int symbolCount,
         int sessionCount,
-        int socketBufferBytes) {
+        int socketBufferBytes, List<MemberRules> members) {
     static final int MIN_CACHE_LENGTH = 64 * 1024;
+
+    /** Creates the parameters of a cluster in which no member has protections. */
+    RunParameters(NodeCounts nodeCounts, ClusterSettings settings, LogSizes logSizes, int symbolCount, int sessionCount, int socketBufferBytes) {
+        this(nodeCounts, settings, logSizes, symbolCount, sessionCount, socketBufferBytes, List.of());
+    }
 
     /** Draws sizes so small that a few thousand orders cause snapshots, rollovers and reads from disk. */
     static RunParameters draw(RandomGenerator random) {
@@ -36,6 +43,17 @@ record RunParameters(
                 new LogSizes(Choices.pick(random, List.of(4096, 16_384, 65_536)), MIN_CACHE_LENGTH),
                 partitionCount + random.nextInt(4),
                 random.nextInt(2, 5),
-                Choices.pick(random, List.of(2048, 16_384, 262_144)));
+                Choices.pick(random, List.of(2048, 16_384, 262_144)), List.of(drawMemberRules(random)));
+    }
+
+    /** Draws the first member's rules, with grace periods that faults outlast. */
+    private static MemberRules drawMemberRules(RandomGenerator random) {
+        return new MemberRules(
+                "member-1",
+                Choices.pick(random, List.of(0, 1_000)),
+                0,
+                0,
+                Choices.pick(random, List.of(SelfTradePrevention.NONE, SelfTradePrevention.CANCEL_OLDEST)),
+                Choices.pick(random, List.of(0, 1, 200)));
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;
@@ -60,7 +61,7 @@ final class SimulatedCluster {
     ClusterConfig getConfig() {
         List<NodeConfig> nodeConfigs =
                 nodes.stream().map(ClusterNode::getConfig).toList();
-        return new ClusterConfig(TRADING_DAY, parameters.settings(), nodeConfigs, listings, accounts, "cluster-secret");
+        return new ClusterConfig(TRADING_DAY, parameters.settings(), nodeConfigs, listings, accounts, "cluster-secret", TlsSettings.NONE, parameters.members());
     }
 
     List<Listing> getListings() {
