@@ -38,7 +38,7 @@ check_mutation never-backfill-history LogRepairer \
 
 # Sessions and retries
 check_mutation no-login-fence RequestQueue \
-  '|| session.loginNumber != request.loginNumber' ''
+  '|| !session.isCurrentLogin(request.loginNumber)' ''
 check_mutation no-order-id-deduplication RequestQueue \
   'session.highestOrderId = request.orderId;' ''
 check_mutation no-resend-after-failover PartitionClient \
@@ -47,7 +47,7 @@ check_mutation journal-resent-inputs-again Sequencer \
   'linkSequence <= link.linkSequence' 'false' \
   'linkSequence != link.linkSequence + 1' 'false'
 check_mutation busy-for-a-possibly-effective-id SessionRoute \
-  'isUnusedId ? ReportType.BUSY' 'true ? ReportType.BUSY'
+  'isUnusedId ? type' 'true ? type'
 check_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
 check_mutation resend-an-id-that-got-busy RetryQueue \

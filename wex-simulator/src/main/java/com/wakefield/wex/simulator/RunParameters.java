@@ -1,10 +1,10 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.protocol.codec.SelfTradePrevention;
-import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.ReplyPolicy;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.replication.log.LogSizes;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -16,11 +16,18 @@ record RunParameters(
         LogSizes logSizes,
         int symbolCount,
         int sessionCount,
-        int socketBufferBytes, List<MemberRules> members) {
+        int socketBufferBytes,
+        List<MemberRules> members) {
     static final int MIN_CACHE_LENGTH = 64 * 1024;
 
     /** Creates the parameters of a cluster in which no member has protections. */
-    RunParameters(NodeCounts nodeCounts, ClusterSettings settings, LogSizes logSizes, int symbolCount, int sessionCount, int socketBufferBytes) {
+    RunParameters(
+            NodeCounts nodeCounts,
+            ClusterSettings settings,
+            LogSizes logSizes,
+            int symbolCount,
+            int sessionCount,
+            int socketBufferBytes) {
         this(nodeCounts, settings, logSizes, symbolCount, sessionCount, socketBufferBytes, List.of());
     }
 
@@ -43,7 +50,8 @@ record RunParameters(
                 new LogSizes(Choices.pick(random, List.of(4096, 16_384, 65_536)), MIN_CACHE_LENGTH),
                 partitionCount + random.nextInt(4),
                 random.nextInt(2, 5),
-                Choices.pick(random, List.of(2048, 16_384, 262_144)), List.of(drawMemberRules(random)));
+                Choices.pick(random, List.of(2048, 16_384, 262_144)),
+                List.of(drawMemberRules(random)));
     }
 
     /** Draws the first member's rules, with grace periods that faults outlast. */

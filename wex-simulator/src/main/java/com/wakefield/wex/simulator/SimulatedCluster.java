@@ -1,6 +1,5 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;
@@ -11,6 +10,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
@@ -61,7 +61,15 @@ final class SimulatedCluster {
     ClusterConfig getConfig() {
         List<NodeConfig> nodeConfigs =
                 nodes.stream().map(ClusterNode::getConfig).toList();
-        return new ClusterConfig(TRADING_DAY, parameters.settings(), nodeConfigs, listings, accounts, "cluster-secret", TlsSettings.NONE, parameters.members());
+        return new ClusterConfig(
+                TRADING_DAY,
+                parameters.settings(),
+                nodeConfigs,
+                listings,
+                accounts,
+                "cluster-secret",
+                TlsSettings.NONE,
+                parameters.members());
     }
 
     List<Listing> getListings() {
