@@ -197,7 +197,7 @@ final class Election {
         if (damagedCount >= 2 && !reportedLostEntries) {
             reportedLostEntries = true;
             LOG.error(
-                    "cannot elect a primary: {} journals are damaged, and none is intact after {}",
+                    "cannot elect a primary: {} journals are damaged, and none is intact after {}; see wex admin recover-partition",
                     damagedCount,
                     ownEnd);
         }

@@ -27,15 +27,17 @@ class MaintenanceIT extends SystemTestBase {
         WexProcess load = startLoad();
 
         runWex("admin handover --dir D --partition 0");
-        assertThat(findValues(hasField("role", "primary"), "name")).hasSize(1).isNotEqualTo(primary);
+        List<String> newPrimary = findValues(hasField("role", "primary"), "name");
+        assertThat(newPrimary).hasSize(1).isNotEqualTo(primary);
         runWex("admin drain --dir D gateway-0 relay-1-0");
         startWex("admin drain --dir D gateway-1").expectFailure("no other node is ready to take over");
-        for (String kind : List.of("gateway", "relay", "replica")) {
-            runWex("admin restart --dir D --kind " + kind);
-        }
+        runWex("admin restart --dir D gateway-0 relay-1-0 " + newPrimary.get(0));
 
         assertCleanHistory(load);
-        assertThat(findValues(hasField("kind", "publisher").negate(), "pid")).doesNotContainAnyElementsOf(pids);
+        assertThat(findValues(hasField("ready", true), "pid"))
+                .hasSize(NODE_COUNT)
+                .filteredOn(pid -> !pids.contains(pid))
+                .hasSize(3);
     }
 
     @Test
@@ -56,8 +58,7 @@ class MaintenanceIT extends SystemTestBase {
         killNodes(oldNodes);
 
         assertThat(runWex("order enter --dir D --session 8 buy 100 ACME 0.01")).startsWith("accepted");
-        WexProcess subscriber = startWex("book ACME --dir D");
-        subscriber.waitWhileRunning(() -> subscriber.readOutput().contains("ACME"));
+        assertThat(runWex("book ACME --dir D")).contains("last trade");
     }
 
     @Test
@@ -83,7 +84,7 @@ class MaintenanceIT extends SystemTestBase {
 
     private WexProcess startLoad() {
         WexProcess load = startWex(
-                "load --dir D --output O --profile steady --rate 2000 --seconds 20 --subscribers 10 --no-warm-up");
+                "load --dir D --output O --profile steady --rate 2000 --seconds 15 --subscribers 10 --no-warm-up");
         load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
         return load;
     }

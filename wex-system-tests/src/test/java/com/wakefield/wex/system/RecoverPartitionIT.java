@@ -48,7 +48,7 @@ class RecoverPartitionIT extends SystemTestBase {
         runWex("cluster start --dir D --partitions 1 --gateways 1 --publishers 1 --relays 1 --fix-shards 0 --sessions 4"
                 + allocatePorts());
         startWex(RECOVER).expectFailure("partition 0 is not halted");
-        WexProcess subscriber = startWex("book ACME --dir D");
+        WexProcess subscriber = startWex("book ACME --dir D --watch");
         TradingSession member = logIn();
         buy(member, 1, "9.00", 1);
         long survivingPosition = findJournalEnd();
@@ -58,10 +58,10 @@ class RecoverPartitionIT extends SystemTestBase {
 
         truncateAllJournals(survivingPosition);
         startWex("cluster start --dir D").expectFailure("the replica set is halted");
-        String confirmation = "1:replica-0-0:" + survivingPosition;
+        String confirmation = "1:replica-0-0:" + findJournalEnd();
         assertThat(runWex(RECOVER))
-                .contains("halted: the primary", "gateway-0 has seen position", "--confirm " + confirmation)
-                .contains("Missing from replica-0-0: positions " + survivingPosition + " to ");
+                .contains("halted: the primary", "--confirm " + confirmation)
+                .containsPattern("positions " + survivingPosition + " to .* seen by gateway-0");
         startWex(RECOVER + " --confirm 1:replica-0-0:1").expectFailure("does not match the journal");
         runWex(RECOVER + " --confirm " + confirmation);
 

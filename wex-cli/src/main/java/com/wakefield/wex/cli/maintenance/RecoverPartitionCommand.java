@@ -102,7 +102,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         while (directories.hasApplied(plan.recoveryNumber())) {
             plan = new RecoveryPlan(plan.recoveryNumber() + 1, plan.sourceName(), plan.position());
         }
-        report.print(getOutput(), plan);
+        report.print(getOutput());
         getOutput()
                 .println("Nothing was changed. To accept that loss and cancel every open order of partition "
                         + partition + ", repeat the command with --confirm " + plan);

@@ -25,54 +25,60 @@ import java.util.stream.LongStream;
 record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<SeenEntry> seenEntries) {
     private static final int ORDER_INPUT_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
-    /**
-     * Proposes the longest intact journal. An election would compare epochs first, but after a double fault the highest
-     * epoch may be that of a primary that was elected without the saved entries.
-     */
     RecoveryPlan proposePlan() {
-        Map.Entry<NodeConfig, JournalSummary> longest = Collections.max(
-                journals.entrySet(), Map.Entry.comparingByValue(comparing(JournalSummary::intactPosition)));
-        long highestEpoch = findMax(
-                journals.values().stream().mapToLong(JournalSummary::highestEpoch),
-                seenEntries.replies().values().stream().mapToLong(SeenEntry::epoch));
+        long highestEpoch = LongStream.concat(
+                        journals.values().stream().mapToLong(JournalSummary::highestEpoch),
+                        seenEntries.replies().values().stream().mapToLong(SeenEntry::epoch))
+                .max()
+                .orElseThrow();
         return new RecoveryPlan(
                 Recoveries.getRecoveryNumber(highestEpoch) + 1,
-                longest.getKey().name(),
-                longest.getValue().intactPosition());
+                findSource().getKey().name(),
+                findSource().getValue().getIntactPosition());
     }
 
-    void print(PrintWriter output, RecoveryPlan plan) {
-        TextTable table = new TextTable("REPLICA", "INTACT_TO", "LAST_ENTRY_TIME", "ONCE_REACHED", "HIGHEST_EPOCH");
+    void print(PrintWriter output) {
+        TextTable table = new TextTable("REPLICA", "INTACT_TO", "LAST_INPUT_TIME", "ONCE_REACHED", "HIGHEST_EPOCH");
         journals.forEach((replica, journal) -> table.addRow(
                 replica.name(),
-                journal.intactPosition(),
-                journal.intactPosition() == 0 ? "" : Instant.EPOCH.plusNanos(journal.lastTimestampNs()),
+                journal.getIntactPosition(),
+                journal.lastInputNs() == 0 ? "" : Instant.EPOCH.plusNanos(journal.lastInputNs()),
                 journal.reachedPosition(),
                 journal.highestEpoch()));
         table.print(output);
         journals.forEach((replica, journal) ->
                 journal.haltCause().ifPresent(cause -> output.println(replica.name() + " halted: " + cause)));
+        seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
+        printLosses(output, findSource().getKey().name(), findSource().getValue());
+    }
+
+    /**
+     * Returns the longest intact journal. An election would compare epochs first, but after a double fault the highest
+     * epoch may be that of a primary that was elected without the saved entries.
+     */
+    private Map.Entry<NodeConfig, JournalSummary> findSource() {
+        return Collections.max(
+                journals.entrySet(), Map.Entry.comparingByValue(comparing(JournalSummary::getIntactPosition)));
+    }
+
+    private void printLosses(PrintWriter output, String sourceName, JournalSummary source) {
+        output.println("Missing from " + sourceName + ":");
+        journals.forEach((replica, journal) -> printLoss(
+                output, source.getIntactPosition(), journal.reachedPosition(), "once held by " + replica.name()));
         seenEntries
                 .replies()
-                .forEach((node, seen) -> output.println(
-                        node.name() + " has seen position " + seen.position() + " of epoch " + seen.epoch()));
-        seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
-        output.println(describeLoss(plan));
+                .forEach((node, seen) -> printLoss(
+                        output,
+                        source.intactEntries().getEndOfEpoch(seen.epoch()).position(),
+                        seen.position(),
+                        "seen by " + node.name()));
+        output.println("  anything later that members got through a gateway that has stopped since");
     }
 
-    private String describeLoss(RecoveryPlan plan) {
-        long reachedPosition = findMax(
-                journals.values().stream().mapToLong(JournalSummary::reachedPosition),
-                seenEntries.replies().values().stream().mapToLong(SeenEntry::position));
-        String knownLoss = reachedPosition > plan.position()
-                ? "positions " + plan.position() + " to " + reachedPosition + ", which held up to "
-                        + (reachedPosition - plan.position()) / ORDER_INPUT_LENGTH + " order messages"
-                : "nothing that the nodes above know of";
-        return "Missing from " + plan.sourceName() + ": " + knownLoss
-                + ". Members may have seen more through a gateway that has stopped since.";
-    }
-
-    private static long findMax(LongStream first, LongStream second) {
-        return LongStream.concat(first, second).max().orElseThrow();
+    private static void printLoss(PrintWriter output, long startPosition, long endPosition, String evidence) {
+        if (endPosition > startPosition) {
+            output.println("  positions " + startPosition + " to " + endPosition + " (up to "
+                    + (endPosition - startPosition) / ORDER_INPUT_LENGTH + " order messages), " + evidence);
+        }
     }
 }

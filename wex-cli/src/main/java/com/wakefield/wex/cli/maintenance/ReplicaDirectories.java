@@ -83,10 +83,10 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas) {
             return;
         }
         JournalSummary journal = readJournal(directory);
-        if (journal.intactPosition() != plan.position()
+        if (journal.getIntactPosition() != plan.position()
                 || Recoveries.getRecoveryNumber(journal.highestEpoch()) >= plan.recoveryNumber()) {
             throw new IllegalStateException("--confirm " + plan + " does not match the journal of " + replica.name()
-                    + ", which is intact to position " + journal.intactPosition() + " and has reached epoch "
+                    + ", which is intact to position " + journal.getIntactPosition() + " and has reached epoch "
                     + journal.highestEpoch() + "; run the command without --confirm");
         }
         if (Files.getFileStore(dataRoot).getUsableSpace() < plan.position()) {
