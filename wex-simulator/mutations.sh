@@ -3,6 +3,12 @@
 # Saving entries
 check_mutation acknowledge-from-one-copy PrimaryRole \
   'Math.min(acknowledgedPosition,' 'Math.max(acknowledgedPosition,'
+scenario=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
+  check_mutation count-older-epochs-as-saved JournalIndex \
+  'epoch == lastEpoch && position > lastEpochPosition' 'true'
+scenario=ReplicationScenarioTest#shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced \
+  check_mutation skip-the-directory-sync SegmentFiles \
+  'directory.getDisk().syncDirectory();' ''
 check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
   'return syncBeforeAck ? syncedPosition' 'return false ? syncedPosition'
 check_mutation truncate-to-commit-position BackupRole \
@@ -62,7 +68,8 @@ check_mutation hold-orders-too-long HeldInputs \
   '>= maxWaitNs' '>= 2 * maxWaitNs'
 check_mutation overtake-held-cancels HeldInputs \
   'overdueCancels.isEmpty() ? recentInputs' '!recentInputs.isEmpty() ? recentInputs'
-check_mutation never-resume-a-slow-member MemberOutput \
+scenario=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
+  check_mutation never-resume-a-slow-member MemberOutput \
   'onCapacityAvailable.run();' ''
 
 # Market data
@@ -78,7 +85,8 @@ check_mutation renumber-itch-after-a-checkpoint ItchLog \
   'nextSequence = position.nextSequence();' 'nextSequence = Math.max(1, position.nextSequence() - 1);'
 
 # Bugs that the simulator has found
-check_mutation truncate-inside-an-entry BackupRole \
+scenario=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOtherLacks \
+  check_mutation truncate-inside-an-entry BackupRole \
   'ownEnd.lastEpoch() == response.commonEpoch()' 'true'
 check_mutation keep-members-on-an-isolated-gateway ReplicaLink \
   'partition.onReplicaTimeout();' ''

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +61,25 @@ class ClientScenarioTest extends ScriptedScenario {
 
         assertThat(superseded.isAlive()).isFalse();
         assertThat(getReportTypes(counterparty, offer)).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket() {
+        int orderCount = 25_000;
+        RequestDecoder lastOrder = sendOrder(trader, Side.BUY);
+        for (int count = 2; count <= orderCount; count++) {
+            lastOrder = count % 200 == 0 ? enterOrder(trader, Side.BUY) : sendOrder(trader, Side.BUY);
+        }
+        trader.getProcess().pause();
+        counterparty.send(counterparty
+                .getGenerator()
+                .createLimitOrder(symbol, Side.SELL, 100 * orderCount, RequestGenerator.MID_PRICE, TimeInForce.DAY));
+        simulation.runFor(Duration.ofMillis(500));
+
+        trader.getProcess().resume();
+        simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(getReportTypes(trader, lastOrder)).containsExactly(ACCEPTED, FILLED);
     }
 
     @Test

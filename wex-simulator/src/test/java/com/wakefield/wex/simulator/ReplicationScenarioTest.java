@@ -66,6 +66,41 @@ class ReplicationScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved() {
+        ClusterNode secondCandidate = backups.get(0);
+        ClusterNode voter = backups.get(1);
+        long savedPosition = writeUnsavedBatches();
+        electWithoutReplicating(secondCandidate, primary);
+        electWithoutReplicating(primary, secondCandidate);
+
+        int entryCount = readChecksums(voter).size();
+        simulation.runUntil(() -> readChecksums(voter).size() > entryCount, SimulatedExchange.RECOVERY_TIMEOUT);
+        blockLinks(List.of(primary), backups);
+        simulation.runFor(ROUND_TRIP);
+
+        // Two journals hold the first batch, yet a replica without it can still be elected.
+        assertThat(cluster.getMonitor(0).getSavedPosition()).isEqualTo(savedPosition);
+        primary.crash();
+        simulation
+                .getNetwork()
+                .getLink(secondCandidate.getName(), voter.getName())
+                .reset();
+        simulation.runUntil(() -> secondCandidate.hasRole(Node.Role.PRIMARY), SimulatedExchange.RECOVERY_TIMEOUT);
+    }
+
+    @Test
+    void shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced() {
+        // Unsaved entries start no compression or snapshot, each of which would sync the directory too.
+        writeUnsavedBatches();
+        simulation.runFor(Duration.ofMillis(20));
+        List<Integer> syncedChecksums = readChecksums(primary);
+
+        primary.getHost().losePower();
+
+        assertThat(readChecksums(primary)).isEqualTo(syncedChecksums);
+    }
+
+    @Test
     void shouldPublishNothingFromTheUnsavedTailOfARestartedReplica() {
         backups.forEach(ClusterNode::crash);
         int savedEntryCount = readChecksums(primary).size();
@@ -227,6 +262,18 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertOrderIsOpen(order);
+    }
+
+    /** Gives only the primary's journal a tail of several replication batches, and returns where that starts. */
+    private long writeUnsavedBatches() {
+        enterOrder(trader, Side.BUY);
+        blockLinks(List.of(primary), backups);
+        for (int count = 0; count < 6_000; count++) {
+            sendOrder(trader, Side.BUY);
+        }
+        simulation.runFor(Duration.ofMillis(20));
+        gateways.forEach(ClusterNode::crash);
+        return cluster.getMonitor(0).getSavedPosition();
     }
 
     /** Discards what {@code formerPrimary} has in flight, and returns at the instant that {@code candidate} wins. */
