@@ -42,6 +42,12 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.log.level>error</test.log.level>
+    <!-- A module may compile against a restricted artifact, directly or through others, only if it allows it. -->
+    <restricted.artifacts>com.wakefield.wex:*</restricted.artifacts>
+    <allowed.artifacts>*</allowed.artifacts>
+    <!-- wex-client and the modules that it needs set this to false. -->
+    <client.repository.skip>true</client.repository.skip>
+    <client.repository>${maven.multiModuleProjectDirectory}/target/client-repository</client.repository>
   </properties>
 
   <dependencyManagement>
@@ -255,6 +261,26 @@
             </executions>
           </plugin>
           <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.7.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <rules>
+                    <bannedDependencies>
+                      <excludes>${restricted.artifacts}:*:*:compile</excludes>
+                      <includes>${allowed.artifacts}</includes>
+                      <message>${project.artifactId} may depend only on its allowed.artifacts: ${allowed.artifacts}</message>
+                    </bannedDependencies>
+                  </rules>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <artifactId>maven-checkstyle-plugin</artifactId>
             <version>3.6.0</version>
             <configuration>
@@ -277,6 +303,78 @@
                 <version>12.3.1</version>
               </dependency>
             </dependencies>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- Builds wex-cli/target/wex-VERSION.tar.gz, which includes a Maven repository with the client library. -->
+    <profile>
+      <id>release</id>
+      <properties>
+        <wex.archive>${maven.multiModuleProjectDirectory}/wex-cli/target/wex-${project.version}.tar.gz</wex.archive>
+        <maven.source.skip>${client.repository.skip}</maven.source.skip>
+        <maven.javadoc.skip>${client.repository.skip}</maven.javadoc.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <doclint>none</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <quiet>true</quiet>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-deploy-plugin</artifactId>
+            <version>3.2.0</version>
+            <configuration>
+              <altDeploymentRepository>client::file://${client.repository}</altDeploymentRepository>
+              <deployAtEnd>false</deployAtEnd>
+              <skip>${client.repository.skip}</skip>
+            </configuration>
+            <executions>
+              <execution>
+                <id>deploy-client-module</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>deploy</goal>
+                </goals>
+              </execution>
+              <execution>
+                <id>deploy-parent</id>
+                <inherited>false</inherited>
+                <phase>package</phase>
+                <goals>
+                  <goal>deploy</goal>
+                </goals>
+                <configuration>
+                  <skip>false</skip>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
         </plugins>
       </build>

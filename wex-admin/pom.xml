@@ -11,6 +11,10 @@
   <artifactId>wex-admin</artifactId>
   <description>The encrypted channel from operators to nodes, and the distribution of configuration changes.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

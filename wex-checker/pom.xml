@@ -11,6 +11,10 @@
   <artifactId>wex-checker</artifactId>
   <description>The reference book, recorded histories and the history checker.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -11,6 +11,12 @@
   <artifactId>wex-client</artifactId>
   <description>The library that members and subscribers embed.</description>
 
+  <properties>
+    <client.repository.skip>false</client.repository.skip>
+    <restricted.artifacts>*:*</restricted.artifacts>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

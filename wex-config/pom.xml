@@ -11,6 +11,10 @@
   <artifactId>wex-config</artifactId>
   <description>The cluster file, reference data and credentials.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -11,6 +11,10 @@
   <artifactId>wex-fix</artifactId>
   <description>The replicated FIX 4.4 gateway: order entry and drop copy.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin,*:wex-replication,*:wex-client</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -11,6 +11,10 @@
   <artifactId>wex-gateway</artifactId>
   <description>Member sessions, routing, admission control and drop copy.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

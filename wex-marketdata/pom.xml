@@ -11,6 +11,10 @@
   <artifactId>wex-marketdata</artifactId>
   <description>Publisher, relay, conflation, ITCH and WebSocket.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin,*:wex-matching,*:wex-client</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -11,6 +11,10 @@
   <artifactId>wex-matching</artifactId>
   <description>Order books, session marks and market rules. No I/O, clock or threads.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -11,6 +11,10 @@
   <artifactId>wex-partition</artifactId>
   <description>The replica node: gateway links, credits, the report store and journal subscriptions.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin,*:wex-matching,*:wex-replication</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

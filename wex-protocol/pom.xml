@@ -14,6 +14,9 @@
   <properties>
     <schema.directory>${project.basedir}/src/main/resources/schema</schema.directory>
     <codec.directory>${project.build.directory}/generated-sources/sbe</codec.directory>
+    <client.repository.skip>false</client.repository.skip>
+    <restricted.artifacts>*:*</restricted.artifacts>
+    <allowed.artifacts>org.agrona,org.jspecify</allowed.artifacts>
   </properties>
 
   <dependencies>

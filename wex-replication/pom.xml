@@ -11,6 +11,10 @@
   <artifactId>wex-replication</artifactId>
   <description>Journal, snapshots and the replica protocol, over a state machine interface.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -11,6 +11,10 @@
   <artifactId>wex-server</artifactId>
   <description>Runs one node of any kind as a process.</description>
 
+  <properties>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin,*:wex-matching,*:wex-replication,*:wex-client,*:wex-partition,*:wex-gateway,*:wex-marketdata,*:wex-fix</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

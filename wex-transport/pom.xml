@@ -11,6 +11,12 @@
   <artifactId>wex-transport</artifactId>
   <description>Event loop, framing, authentication, and the clock, network and disk interfaces.</description>
 
+  <properties>
+    <client.repository.skip>false</client.repository.skip>
+    <restricted.artifacts>*:*</restricted.artifacts>
+    <allowed.artifacts>*:wex-protocol,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram</allowed.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -15,6 +15,7 @@ import com.wakefield.wex.cli.order.OrderCommand;
 import com.wakefield.wex.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -42,6 +43,7 @@ public final class Wex {
             HistoryCommand.class,
             ChaosCommand.class,
             JournalCommand.class,
+            AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class);
 
     private Wex() {}
@@ -51,7 +53,7 @@ public final class Wex {
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
-                .filter(type -> type != CommandLine.HelpCommand.class)
+                .filter(type -> type != CommandLine.HelpCommand.class && type != AutoComplete.GenerateCompletion.class)
                 .toList();
         System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }

@@ -2,6 +2,7 @@ package com.wakefield.wex.client;
 
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;

@@ -14,6 +14,9 @@ import java.util.concurrent.Callable;
 
 /** One run of the wex command, with its output in files of its working directory. */
 final class WexProcess {
+    /** Several short-lived clusters share the machine, so a quick start matters more than latency. */
+    static final String JAVA_OPTIONS = "-Dwex.spin.us=0 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
+
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     private final String commandLine;
@@ -31,8 +34,7 @@ final class WexProcess {
                     .directory(workingDirectory.toFile())
                     .redirectOutput(outputFile.toFile())
                     .redirectError(errorFile.toFile());
-            // Several short-lived clusters share the machine, so a quick start matters more than latency.
-            builder.environment().put("WEX_JAVA_OPTS", "-Dwex.spin.us=0 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch");
+            builder.environment().put("WEX_JAVA_OPTS", JAVA_OPTIONS);
             process = builder.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -42,37 +42,48 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter progress = spec.commandLine().getErr();
         PrintWriter output = spec.commandLine().getOut();
-        try (Trial trial = options.createTrial("wex-demo-", ClusterSettings.DEFAULTS)) {
-            LocalCluster cluster = trial.getCluster();
-            cluster.startNodes(Trial.READY_TIMEOUT, progress::println);
-            progress.println("watch it at " + getConsoleUri(trial.getDirectory()));
-            LoadRun load = trial.startSurge(
-                    progress,
-                    "--rate=" + options.rate,
-                    "--seconds=" + options.seconds,
-                    "--seed=" + options.seed,
-                    "--subscribers=" + options.getSubscriberCount(1));
-            load.waitUntilPeak();
-            Thread.sleep(load.getTimeUntilPeakEnd().toMillis() / 2);
-
-            NodeConfig oldPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, Trial.READY_TIMEOUT);
-            progress.println("kill -9 " + oldPrimary.name() + ", the primary of the hottest symbol's partition");
-            cluster.killNodes(List.of(oldPrimary));
-            NodeConfig newPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, Trial.READY_TIMEOUT);
-            LoadSummary summary = load.awaitSummary();
-
-            progress.println("checking what every client sent and received against the journals");
-            CheckReport check = trial.stopAndCheck();
-            output.println(
-                    "Killed the primary " + oldPrimary.name() + " at the peak; " + newPrimary.name() + " took over.");
-            output.println(summary);
-            output.println(check.text());
+        Trial trial = options.createTrial("wex-demo-", ClusterSettings.DEFAULTS);
+        boolean clean;
+        try (trial) {
+            clean = runTrial(trial, progress, output);
             if (keep) {
                 trial.keepFiles(progress);
-                restartDetached(trial.getDirectory(), progress, output);
             }
-            return check.clean() ? 0 : 1;
         }
+        if (keep) {
+            restartDetached(trial.getDirectory(), progress, output);
+        }
+        return clean ? 0 : 1;
+    }
+
+    /** Returns whether the check is clean. */
+    private boolean runTrial(Trial trial, PrintWriter progress, PrintWriter output)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = trial.getCluster();
+        cluster.startNodes(Trial.READY_TIMEOUT, progress::println);
+        progress.println("watch it at " + getConsoleUri(trial.getDirectory()));
+        LoadRun load = trial.startSurge(
+                progress,
+                "--rate=" + options.rate,
+                "--seconds=" + options.seconds,
+                "--seed=" + options.seed,
+                "--subscribers=" + options.getSubscriberCount(1));
+        load.waitUntilPeak();
+        Thread.sleep(load.getTimeUntilPeakEnd().toMillis() / 2);
+
+        NodeConfig oldPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, Trial.READY_TIMEOUT);
+        progress.println("kill -9 " + oldPrimary.name() + ", the primary of the hottest symbol's partition");
+        cluster.killNodes(List.of(oldPrimary));
+        NodeConfig newPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, Trial.READY_TIMEOUT);
+        LoadSummary summary = load.awaitSummary();
+
+        progress.println("checking what every client sent and received against the journals");
+        CheckReport check = trial.stopAndCheck();
+        output.println(
+                "Killed the primary " + oldPrimary.name() + " at the peak; " + newPrimary.name() + " took over.");
+        output.println(summary);
+        output.println(check.text());
+        return check.clean();
     }
 
     /** The trial's nodes have been stopped for the check, and could not have outlived this process anyway. */
