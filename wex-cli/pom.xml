@@ -123,7 +123,13 @@
                 </goals>
                 <configuration>
                   <executable>${java.home}/bin/java</executable>
-                  <commandlineArgs>-cp %classpath com.wakefield.wex.cli.Wex generate-completion</commandlineArgs>
+                  <arguments>
+                    <argument>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argument>
+                    <argument>-cp</argument>
+                    <classpath/>
+                    <argument>com.wakefield.wex.cli.Wex</argument>
+                    <argument>generate-completion</argument>
+                  </arguments>
                   <outputFile>${project.build.directory}/share/bash-completion/completions/wex</outputFile>
                 </configuration>
               </execution>

@@ -175,3 +175,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, node: relay-1-0 }
             exp_annotations: { summary: "relay-1-0 is at 90% of its connection limit" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'wex_role{kind="fix-gateway", partition="0"}', values: '1x5 stale' }
+      - { series: 'wex_journal_copies{kind="replica", partition="0"}', values: '3x20' }
+      - { series: 'wex_role{kind="fix-gateway", partition="1"}', values: '1x20' }
+      - { series: 'wex_journal_copies{kind="fix-gateway", partition="1"}', values: '2x20' }
+    alert_rule_test:
+      - alertname: WexFixShardWithoutPrimary
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, partition: "0" }
+            exp_annotations: { summary: "FIX shard 0 has no primary with a backup, so its sessions cannot trade" }

@@ -48,6 +48,15 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} has no primary with a backup, so its symbols do not trade"
 
+      - alert: WexFixShardWithoutPrimary
+        expr: >
+          count by (partition) (last_over_time(wex_role{kind="fix-gateway"}[1h]))
+          unless on (partition) wex_journal_copies{kind="fix-gateway"} >= 2
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "FIX shard {{ $labels.partition }} has no primary with a backup, so its sessions cannot trade"
+
       - alert: WexJournalCopyMissing
         expr: max by (kind, partition) (wex_journal_copies) == 2
         for: 1m
