@@ -2,6 +2,7 @@ package com.wakefield.wex.config;
 
 import com.wakefield.wex.protocol.Prices;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** What must not change within a trading day, because journals and sessions depend on it. */
@@ -30,10 +31,10 @@ final class ConfigTransitions {
         Set<String> facts = new LinkedHashSet<>();
         facts.add("the partition count is " + config.getPartitionCount());
         for (int partition = 0; partition < config.getPartitionCount(); partition++) {
-            facts.add("partition " + partition + " has the replicas "
-                    + config.getReplicas(partition).stream()
-                            .map(NodeConfig::name)
-                            .toList());
+            facts.add("partition " + partition + " has the replicas " + listNames(config.getReplicas(partition)));
+        }
+        if (config.getFixShardCount() > 0) {
+            facts.add("the FIX gateways are " + listNames(config.getNodes(NodeKind.FIX_GATEWAY)));
         }
         for (Listing listing : config.listings()) {
             facts.add("symbol " + listing.symbol() + " is listed on partition " + listing.partition()
@@ -44,5 +45,9 @@ final class ConfigTransitions {
                     + account.credentials().username() + " of " + account.member());
         }
         return facts;
+    }
+
+    private static List<String> listNames(List<NodeConfig> nodes) {
+        return nodes.stream().map(NodeConfig::name).toList();
     }
 }

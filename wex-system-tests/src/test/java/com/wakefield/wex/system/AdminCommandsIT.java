@@ -64,6 +64,29 @@ class AdminCommandsIT extends SystemTestBase {
         assertThat(runWex("order reports --dir D")).containsPattern("canceled .*quantity=70 .* reason=market-closed");
     }
 
+    @Test
+    void shouldUpdateAGatewayThatWasDownAndCarryRestrictionsIntoADayWithFewerPartitions() throws IOException {
+        copyClusterDirectory("gateway-host");
+        copyClusterDirectory("member");
+        killNodes(findNodes(hasField("kind", "gateway")));
+        runAdmin("rotate-credential native-1");
+        runAdmin("list-symbol NEWCO 5");
+
+        startWex("node --dir gateway-host --name gateway-0");
+        startWex("order enter --dir member --timeout 300 buy 1 ACME 10").expectFailure("wrong password");
+        runWex("order enter --dir desk buy 1 NEWCO 5");
+
+        runAdmin("halt ZETA");
+        runAdmin("kill-switch member-2");
+        runAdmin("close");
+        runAdmin("next-day 2999-01-02 --partitions 1");
+        runAdmin("next-day 2999-01-02 --partitions 1");
+        runAdmin("open");
+
+        assertThat(runAdmin("status")).matches(".*\n0 +29990102 +open +3 +0 +0 +ZETA +member-2\n");
+        assertThat(runWex("order enter --dir desk buy 1 NEWCO 5")).startsWith("accepted session=1 order_id=1 ");
+    }
+
     private String runAdmin(String arguments) {
         return runWex("admin " + arguments + " --dir desk");
     }
