@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
 import com.wakefield.wex.protocol.MarketRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,11 @@ public record NodeCounts(
     public static final int REPLICAS_PER_PARTITION = 3;
 
     private static final int MAX_COUNT = 10_000;
+
+    /** What the network of a small machine carries at an interval of 250 ms, with room for a failed sibling's share. */
+    private static final int SUBSCRIBERS_PER_RELAY = 5_000;
+
+    private static final int CHILDREN_PER_RELAY = 5;
 
     public NodeCounts {
         relaysPerTier = List.copyOf(relaysPerTier);
@@ -45,6 +51,16 @@ public record NodeCounts(
     public static NodeCounts forHosts(int hostCount) {
         int partitions = Math.max(1, Math.min(16, hostCount / 8));
         return new NodeCounts(partitions, 2 * partitions, 2, List.of(Math.max(2, partitions)), 1);
+    }
+
+    /** Returns the tiers of a relay tree on small machines. Every tier has a standby. */
+    public static List<Integer> computeRelaysPerTier(int subscriberCount) {
+        requireRange("subscribers", subscriberCount, 1, MAX_COUNT * SUBSCRIBERS_PER_RELAY);
+        List<Integer> relaysPerTier = new ArrayList<>(List.of((subscriberCount - 1) / SUBSCRIBERS_PER_RELAY + 2));
+        while (relaysPerTier.get(0) > CHILDREN_PER_RELAY) {
+            relaysPerTier.add(0, (relaysPerTier.get(0) - 1) / CHILDREN_PER_RELAY + 1);
+        }
+        return relaysPerTier;
     }
 
     /** Counts the nodes of a valid cluster file. */

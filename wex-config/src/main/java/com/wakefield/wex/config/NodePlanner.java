@@ -2,6 +2,7 @@ package com.wakefield.wex.config;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toSet;
 
 import com.wakefield.wex.protocol.MarketRules;
 import java.util.ArrayList;
@@ -9,18 +10,18 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Gives each node of a new cluster a name, a host and ports. */
 public final class NodePlanner {
     private final List<NodeConfig> nodes = new ArrayList<>();
-    private List<Host> candidateHosts;
+    private final List<Host> hosts;
+    private Set<String> preferredHostNames;
     private int nextPort;
     private int firstNewPartition;
 
     private record Host(String name, List<NodeConfig> nodes) {
-        /**
-         * Counts the nodes that would fail together with the new node {@code nodeName}, of the same partition or shard.
-         */
+        /** Counts the nodes of the same partition or shard as the new node {@code nodeName}. */
         long countPeers(NodeKind kind, String nodeName) {
             String groupPrefix = nodeName.substring(0, nodeName.lastIndexOf('-') + 1);
             return nodes.stream()
@@ -31,29 +32,39 @@ public final class NodePlanner {
     }
 
     private NodePlanner(List<String> hosts, int basePort) {
-        this.candidateHosts =
+        this.preferredHostNames = Set.copyOf(hosts);
+        this.hosts =
                 hosts.stream().map(name -> new Host(name, new ArrayList<>())).toList();
         this.nextPort = basePort;
     }
 
     /**
      * Spreads nodes over {@code hosts}, with consecutive ports from {@code basePort}. Given three hosts, no two
-     * replicas of a partition share one. Given more hosts than replicas and gateways, each of those has its own, and
-     * the market data nodes and FIX gateways share the rest.
+     * replicas of a partition share one. Given more hosts than replicas and gateways, each of those has its own, unless
+     * a publisher or FIX gateway would otherwise share a host with its standby. The relays of the last tier are the
+     * next to get their own, and the other nodes share the rest.
+     *
+     * <p>The first hosts get the initial primaries and the gateways: unlike a slow backup, a slow one of these delays
+     * orders.
      */
     public static List<NodeConfig> planNodes(NodeCounts counts, List<String> hosts, int basePort) {
         NodePlanner planner = new NodePlanner(hosts, basePort);
-        planner.addPartitionNodes(NodeKind.REPLICA, counts.partitions(), NodeCounts.REPLICAS_PER_PARTITION);
+        planner.addPartitionNodes(NodeKind.REPLICA, counts.partitions(), 0, 1);
         for (int index = 0; index < counts.gateways(); index++) {
             planner.addNode("gateway-" + index, NodeKind.GATEWAY, NodeConfig.NO_PARTITION, 0);
         }
-        planner.preferUnusedHosts();
-        planner.addPartitionNodes(NodeKind.PUBLISHER, counts.partitions(), counts.publishersPerPartition());
-        for (int tier = 1; tier <= counts.relaysPerTier().size(); tier++) {
+        planner.addPartitionNodes(NodeKind.REPLICA, counts.partitions(), 1, NodeCounts.REPLICAS_PER_PARTITION);
+        planner.preferUnusedHosts(1);
+        int tierCount = counts.relaysPerTier().size();
+        for (int tier = tierCount; tier >= 1; tier--) {
             for (int index = 0; index < counts.relaysPerTier().get(tier - 1); index++) {
                 planner.addNode("relay-" + tier + "-" + index, NodeKind.RELAY, NodeConfig.NO_PARTITION, tier);
             }
+            if (tier == tierCount) {
+                planner.preferUnusedHosts(Math.max(NodeCounts.REPLICAS_PER_PARTITION, counts.partitions()));
+            }
         }
+        planner.addPartitionNodes(NodeKind.PUBLISHER, counts.partitions(), 0, counts.publishersPerPartition());
         for (int shard = 0; shard < counts.fixShards(); shard++) {
             for (int index = 0; index < NodeCounts.REPLICAS_PER_PARTITION; index++) {
                 planner.addNode("fix-gateway-" + shard + "-" + index, NodeKind.FIX_GATEWAY, NodeConfig.NO_PARTITION, 0);
@@ -72,12 +83,12 @@ public final class NodePlanner {
         NodeCounts counts = NodeCounts.of(nodes);
         NodePlanner planner = new NodePlanner(hosts, basePort);
         nodes.stream().filter(node -> node.partition() < partitionCount).forEach(planner.nodes::add);
-        for (Host host : planner.candidateHosts) {
+        for (Host host : planner.hosts) {
             planner.nodes.stream().filter(node -> node.host().equals(host.name)).forEach(host.nodes::add);
         }
         planner.firstNewPartition = counts.partitions();
-        planner.addPartitionNodes(NodeKind.REPLICA, partitionCount, NodeCounts.REPLICAS_PER_PARTITION);
-        planner.addPartitionNodes(NodeKind.PUBLISHER, partitionCount, counts.publishersPerPartition());
+        planner.addPartitionNodes(NodeKind.REPLICA, partitionCount, 0, NodeCounts.REPLICAS_PER_PARTITION);
+        planner.addPartitionNodes(NodeKind.PUBLISHER, partitionCount, 0, counts.publishersPerPartition());
         return planner.sortNodes();
     }
 
@@ -86,24 +97,29 @@ public final class NodePlanner {
     }
 
     private List<NodeConfig> sortNodes() {
-        nodes.sort(comparing(NodeConfig::kind).thenComparingInt(NodeConfig::partition));
+        nodes.sort(comparing(NodeConfig::kind)
+                .thenComparingInt(NodeConfig::partition)
+                .thenComparingInt(NodeConfig::tier));
         return nodes;
     }
 
     /** Adds every partition's first node before any second one, which spreads the initial primaries over the hosts. */
-    private void addPartitionNodes(NodeKind kind, int partitionCount, int nodesPerPartition) {
-        for (int index = 0; index < nodesPerPartition; index++) {
+    private void addPartitionNodes(NodeKind kind, int partitionCount, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
             for (int partition = firstNewPartition; partition < partitionCount; partition++) {
                 addNode(EnumNames.format(kind) + "-" + partition + "-" + index, kind, partition, 0);
             }
         }
     }
 
-    private void preferUnusedHosts() {
-        List<Host> unusedHosts =
-                candidateHosts.stream().filter(host -> host.nodes.isEmpty()).toList();
-        if (!unusedHosts.isEmpty()) {
-            candidateHosts = unusedHosts;
+    /** Keeps later nodes off the hosts that are in use, if at least {@code minHostCount} others remain. */
+    private void preferUnusedHosts(int minHostCount) {
+        Set<String> unusedNames = hosts.stream()
+                .filter(host -> host.nodes.isEmpty())
+                .map(Host::name)
+                .collect(toSet());
+        if (unusedNames.size() >= minHostCount) {
+            preferredHostNames = unusedNames;
         }
     }
 
@@ -117,8 +133,9 @@ public final class NodePlanner {
             ports.put(service, nextPort++);
         }
         Host host = Collections.min(
-                candidateHosts,
+                hosts,
                 comparingLong((Host candidate) -> candidate.countPeers(kind, name))
+                        .thenComparing(candidate -> !preferredHostNames.contains(candidate.name))
                         .thenComparingInt(candidate -> candidate.nodes.size()));
         NodeConfig node = new NodeConfig(name, kind, host.name, ports, partition, tier, 1);
         host.nodes.add(node);

@@ -41,6 +41,41 @@ class NodePlannerTest {
     }
 
     @Test
+    void shouldPutGatewaysAndInitialPrimariesOnTheFirstHosts() {
+        assertThat(planNodes(40))
+                .filteredOn(node -> node.host().matches("host[0-6]"))
+                .hasSize(7)
+                .allMatch(node -> node.name().matches("gateway-\\d|replica-\\d-0"));
+    }
+
+    @Test
+    void shouldGiveEdgeRelaysTheirOwnHostsBeforePublishers() {
+        List<NodeConfig> nodes = planNodes(21);
+
+        assertThat(nodes)
+                .filteredOn(node -> node.tier() == 2)
+                .hasSize(5)
+                .allSatisfy(
+                        node -> assertThat(nodes).extracting(NodeConfig::host).containsOnlyOnce(node.host()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 14, 15, 21, 40})
+    void shouldSeparateThePublishersOfAPartition(int hostCount) {
+        assertThat(planNodes(hostCount))
+                .filteredOn(node -> node.kind() == NodeKind.PUBLISHER)
+                .extracting(NodeConfig::partition, NodeConfig::host)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldAddRelayTiersAsSubscribersGrow() {
+        assertThat(NodeCounts.computeRelaysPerTier(1)).containsExactly(2);
+        assertThat(NodeCounts.computeRelaysPerTier(50_000)).containsExactly(3, 11);
+        assertThat(NodeCounts.computeRelaysPerTier(250_000)).containsExactly(3, 11, 51);
+    }
+
+    @Test
     void shouldRefuseABasePortThatLeavesTooFewPorts() {
         assertThatThrownBy(() -> NodePlanner.planNodes(COUNTS, List.of("host"), 65_530))
                 .hasMessageContaining("port 65536");

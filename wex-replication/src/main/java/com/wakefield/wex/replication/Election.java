@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
 
+    /** Longer than the delay between two attempts to connect to a peer. */
+    private static final long FIRST_ELECTION_DELAY_NS = MILLISECONDS.toNanos(400);
+
     private final EventLoop loop;
     private final int ownIndex;
     private final ReplicaState state;
@@ -44,6 +49,7 @@ final class Election {
     private long grantedNonce;
     private ReplicaRole roleWhenGranted = ReplicaRole.NULL_VAL;
     private long voteDeadlineNs;
+    private long firstElectionNs = Long.MAX_VALUE;
     private boolean reportedLostEntries;
 
     Election(
@@ -164,7 +170,7 @@ final class Election {
                 .filter(peer -> peer.hasRole(ReplicaRole.RECOVERING))
                 .count();
         boolean needsColdElection = recoveringPeerCount >= (state.isRecovering() ? 1 : 2);
-        if (needsColdElection ? !canStartColdElection() : state.isRecovering()) {
+        if (needsColdElection ? !canStartColdElection() || defersFirstElection() : state.isRecovering()) {
             cancel();
             return;
         }
@@ -176,6 +182,12 @@ final class Election {
             grantingPeers.clear();
         }
         sendRequests(VotePhase.PRE_VOTE, state.getEpoch() + 1);
+    }
+
+    /** Lets replica 0 win a day's first election, because a cluster's plan spreads those replicas over its hosts. */
+    private boolean defersFirstElection() {
+        firstElectionNs = Math.min(firstElectionNs, loop.getNowNs() + ownIndex * FIRST_ELECTION_DELAY_NS);
+        return state.getEpoch() == 0 && loop.getNowNs() < firstElectionNs;
     }
 
     /** A saved entry is in two journals. If two once held more than the best now does, one may have been lost. */

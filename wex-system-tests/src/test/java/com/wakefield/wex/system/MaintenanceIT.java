@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MaintenanceIT extends SystemTestBase {
-    private static final int NODE_COUNT = 8;
+    private static final int CLUSTER_SIZE = 8;
 
     @BeforeEach
     void startCluster() {
@@ -35,7 +35,7 @@ class MaintenanceIT extends SystemTestBase {
 
         assertCleanHistory(load);
         assertThat(findValues(hasField("ready", true), "pid"))
-                .hasSize(NODE_COUNT)
+                .hasSize(CLUSTER_SIZE)
                 .filteredOn(pid -> !pids.contains(pid))
                 .hasSize(3);
     }
@@ -65,7 +65,7 @@ class MaintenanceIT extends SystemTestBase {
     void shouldRestartEveryNodeUnderASupervisorButNoReplicaWhosePeerIsDown() {
         runWex("cluster stop --dir D");
         WexProcess supervisor = startWex("node --dir D --host 127.0.0.1");
-        supervisor.waitWhileRunning(() -> findNodes(hasField("ready", true)).size() == NODE_COUNT);
+        supervisor.waitWhileRunning(() -> findNodes(hasField("ready", true)).size() == CLUSTER_SIZE);
         List<String> pids = findValues(node -> true, "pid");
 
         runWex("admin restart --dir D --parallel");

@@ -101,8 +101,14 @@ public final class ClusterOptions {
         return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), defaultSettings);
     }
 
-    /** Writes the files of a cluster that runs on {@code hosts}. */
-    ClusterDirectory createDistributedCluster(Path path, List<String> hosts) {
+    /** Writes the files of a cluster that runs on {@code hosts}, with relays for {@code subscriberCount} if given. */
+    ClusterDirectory createDistributedCluster(Path path, List<String> hosts, @Nullable Integer subscriberCount) {
+        if (subscriberCount != null) {
+            if (relays != null) {
+                throw new IllegalArgumentException("give only one of --relays and --subscribers");
+            }
+            relays = NodeCounts.computeRelaysPerTier(subscriberCount);
+        }
         NodeCounts counts = getCounts(NodeCounts.forHosts(hosts.size()));
         int firstPort = requireNonNullElse(basePort, LoopbackPorts.FIRST_PORT);
         return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), ClusterSettings.DEFAULTS);

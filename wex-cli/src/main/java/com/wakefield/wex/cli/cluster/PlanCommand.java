@@ -5,6 +5,7 @@ import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,6 +27,12 @@ final class PlanCommand implements Runnable {
     @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "One host a line; at least three.")
     private Path hostsFile;
 
+    @Option(
+            names = "--subscribers",
+            paramLabel = "N",
+            description = "Chooses the relay tiers for N feed subscribers, instead of --relays.")
+    private @Nullable Integer subscriberCount;
+
     @Mixin
     private DirectoryOption directoryOption;
 
@@ -35,7 +42,8 @@ final class PlanCommand implements Runnable {
     @Override
     public void run() {
         List<String> hosts = HostsFile.read(hostsFile);
-        ClusterDirectory directory = clusterOptions.createDistributedCluster(directoryOption.getPath(), hosts);
+        ClusterDirectory directory =
+                clusterOptions.createDistributedCluster(directoryOption.getPath(), hosts, subscriberCount);
         TextTable table = new TextTable("HOST", "NODES");
         for (String host : hosts) {
             List<String> names = directory.clusterFile().getHostNodes(host).stream()

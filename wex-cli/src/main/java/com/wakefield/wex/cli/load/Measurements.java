@@ -9,6 +9,8 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,10 @@ record Measurements(
                 Math.max(peakDurationNs, other.peakDurationNs),
                 Math.max(worstSecondP99Us, other.worstSecondP99Us),
                 Math.max(maxAckGapNs, other.maxAckGapNs),
-                feed == null || other.feed == null ? null : feed.merge(other.feed));
+                Stream.of(feed, other.feed)
+                        .filter(Objects::nonNull)
+                        .reduce(FeedSummary::merge)
+                        .orElse(null));
     }
 
     private static Histogram addHistograms(Histogram first, Histogram second) {

@@ -20,6 +20,7 @@ public final class CreditWindow {
     /** A ping that takes longer to be echoed has waited behind unread updates. */
     private static final long BACKLOG_ROUND_TRIP_NS = 50_000_000;
 
+    private final double noBacklogDecayTimeNs;
     private int windowBytes = MIN_BYTES;
     private long sentPosition;
     private long pingPosition;
@@ -27,6 +28,15 @@ public final class CreditWindow {
     private long lastPingNs;
     private long lastPongNs;
     private boolean backlogged = true;
+
+    public CreditWindow() {
+        this(0);
+    }
+
+    /** An {@code intervalMs} above 125 extends the window without backlog, or nearly every round would have a ping. */
+    CreditWindow(int intervalMs) {
+        noBacklogDecayTimeNs = NO_BACKLOG_DECAY_TIME_NS * Math.max(1, Math.min(2, intervalMs / 125.0));
+    }
 
     public boolean hasCredit() {
         return sentPosition - acknowledgedPosition < windowBytes;
@@ -56,7 +66,7 @@ public final class CreditWindow {
     public void onPong(long position, long nowNs) {
         if (position > acknowledgedPosition && position <= pingPosition) {
             backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
-            double decayTimeNs = backlogged ? DECAY_TIME_NS : NO_BACKLOG_DECAY_TIME_NS;
+            double decayTimeNs = backlogged ? DECAY_TIME_NS : noBacklogDecayTimeNs;
             long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / decayTimeNs));
             windowBytes =
                     (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, decayedBytes + position - acknowledgedPosition));

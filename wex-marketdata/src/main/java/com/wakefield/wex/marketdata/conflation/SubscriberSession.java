@@ -32,7 +32,7 @@ public final class SubscriberSession {
     private final boolean defersBacklog;
     private final Timer imageTimer;
     private final RoundScheduler.Group roundGroup;
-    private final CreditWindow window = new CreditWindow();
+    private final CreditWindow window;
     private final SubscriptionTable subscriptions = new SubscriptionTable();
     private int nextRow;
     private int roundRemainingCount;
@@ -49,6 +49,7 @@ public final class SubscriberSession {
         this.sink = sink;
         this.depth = conflation.depth();
         this.defersBacklog = conflation.intervalMs() <= MAX_DEFERRAL_MS;
+        this.window = new CreditWindow(conflation.intervalMs());
         this.imageTimer = loop.createTimer(this::continueRound);
         this.roundGroup = conflator.getScheduler().addSession(this, conflation.intervalMs());
     }
