@@ -95,7 +95,8 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofMillis(20));
         List<Integer> syncedChecksums = readChecksums(primary);
 
-        primary.getHost().losePower();
+        primary.crash();
+        primary.getDisk().loseUnsyncedWrites(1);
 
         assertThat(readChecksums(primary)).isEqualTo(syncedChecksums);
     }

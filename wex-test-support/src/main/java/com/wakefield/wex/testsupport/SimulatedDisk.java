@@ -151,7 +151,12 @@ public final class SimulatedDisk implements Disk {
 
     void losePower() {
         RandomGenerator random = simulation.getRandom();
-        double lossProbability = random.nextBoolean() ? 1 : random.nextDouble();
+        loseUnsyncedWrites(random.nextBoolean() ? 1 : random.nextDouble());
+    }
+
+    /** Undoes each unsynced sector and directory operation with {@code lossProbability}. */
+    public void loseUnsyncedWrites(double lossProbability) {
+        RandomGenerator random = simulation.getRandom();
         for (Consumer<Map<String, FileContent>> operation : unsyncedOperations) {
             if (random.nextDouble() >= lossProbability) {
                 operation.accept(syncedFiles);
