@@ -148,15 +148,17 @@ final class Election {
         LOG.info("handed over to {} in epoch {}", successor, state.getEpoch());
     }
 
-    void onHandoverVote(HandoverVoteDecoder vote) {
+    void onHandoverVote(Peer voter, HandoverVoteDecoder vote) {
+        JournalEnd voterEnd = new JournalEnd(vote.lastEpoch(), vote.endPosition());
         peerSet.adoptGenerations(vote::generations);
-        boolean elected = vote.epoch() > state.getEpoch()
-                && !state.isRecovering()
-                && !new JournalEnd(vote.lastEpoch(), vote.endPosition()).isAfter(storage.getJournalEnd());
+        boolean elected =
+                vote.epoch() > state.getEpoch() && !state.isRecovering() && !voterEnd.isAfter(storage.getJournalEnd());
         state.adoptEpoch(vote.epoch());
         if (elected) {
             LOG.info("took over as the primary of epoch {}", state.getEpoch());
             primaryRole.start();
+            // The vote doubles as a follow request, which saves a round trip before the first entry is saved.
+            primaryRole.reconcileBackup(voter, voterEnd, false);
         }
     }
 

@@ -129,22 +129,27 @@ final class PrimaryRole {
     }
 
     void onFollowRequest(Peer peer, FollowRequestDecoder request) {
-        if (!isPrimaryOf(request.epoch())) {
-            return;
+        if (isPrimaryOf(request.epoch())) {
+            reconcileBackup(
+                    peer,
+                    new JournalEnd(request.lastEpoch(), request.endPosition()),
+                    Booleans.decode(request.acceptsSnapshot()));
         }
+    }
+
+    /** Streams the entries after {@code backupEnd} to {@code peer}, or tells it what to do first. */
+    void reconcileBackup(Peer peer, JournalEnd backupEnd, boolean acceptsSnapshot) {
         onDisconnect(peer);
-        JournalEnd commonEnd = journal.getIndex().getEndOfEpoch(request.lastEpoch());
+        JournalEnd commonEnd = journal.getIndex().getEndOfEpoch(backupEnd.lastEpoch());
         FollowResponseEncoder response = peer.getConnection()
                 .append(new FollowResponseEncoder())
                 .epoch(state.getEpoch())
                 .commonEpoch(commonEnd.lastEpoch())
                 .position(commonEnd.position());
-        long endPosition = request.endPosition();
-        if (!journal.getIndex().contains(new JournalEnd(request.lastEpoch(), endPosition))) {
+        long endPosition = backupEnd.position();
+        if (!journal.getIndex().contains(backupEnd)) {
             response.result(FollowResult.TRUNCATE);
-        } else if (Booleans.decode(request.acceptsSnapshot())
-                && endPosition < storage.getSnapshotPosition()
-                && !journal.isCached(endPosition)) {
+        } else if (acceptsSnapshot && endPosition < storage.getSnapshotPosition() && !journal.isCached(endPosition)) {
             response.result(FollowResult.INSTALL_SNAPSHOT).position(storage.getSnapshotPosition());
         } else {
             response.result(FollowResult.ACCEPTED);

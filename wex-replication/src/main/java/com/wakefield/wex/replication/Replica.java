@@ -365,7 +365,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 case VoteResponseDecoder.TEMPLATE_ID ->
                     election.onVoteResponse(peer, frame.decode(new VoteResponseDecoder()));
                 case HandoverVoteDecoder.TEMPLATE_ID ->
-                    election.onHandoverVote(frame.decode(new HandoverVoteDecoder()));
+                    election.onHandoverVote(peer, frame.decode(new HandoverVoteDecoder()));
                 case DrainNoticeDecoder.TEMPLATE_ID -> peer.onDrainNotice();
                 case FollowRequestDecoder.TEMPLATE_ID ->
                     primaryRole.onFollowRequest(peer, frame.decode(new FollowRequestDecoder()));

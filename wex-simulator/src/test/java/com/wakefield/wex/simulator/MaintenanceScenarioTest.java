@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MaintenanceScenarioTest extends ScriptedScenario {
     private static final Duration ORDER_INTERVAL = Duration.ofNanos(100_000);
@@ -20,8 +22,15 @@ class MaintenanceScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofSeconds(1));
     }
 
-    @Test
-    void shouldAcceptEveryOrderExactlyOnceThroughRepeatedHandovers() {
+    @ParameterizedTest
+    @ValueSource(longs = {100_000, 1_000_000})
+    void shouldAcceptEveryOrderExactlyOnceThroughRepeatedHandovers(long replicaLatencyNs) {
+        for (ClusterNode source : replicas) {
+            replicas.forEach(target -> simulation
+                    .getNetwork()
+                    .getLink(source.getName(), target.getName())
+                    .setLatencyNs(replicaLatencyNs));
+        }
         for (int count = 0; count < 5; count++) {
             ClusterNode oldPrimary = getReplicas(Node.Role.PRIMARY).get(0);
 
