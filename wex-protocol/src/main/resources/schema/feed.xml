@@ -67,7 +67,7 @@
   </sbe:message>
 
   <sbe:message name="BookDifferences" id="112" description="From the parent; see DifferenceBatch.java.">
-    <field name="checksum" id="1" type="int32" description="CRC-32C of the payload."/>
+    <field name="checksum" id="1" type="int32" description="CRC-32C of the rest of the message."/>
     <field name="bookCount" id="2" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

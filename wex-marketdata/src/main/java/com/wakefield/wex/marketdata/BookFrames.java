@@ -65,7 +65,7 @@ final class BookFrames {
     }
 
     private DirectBuffer encodeFrame(long symbol, Book book) {
-        DirectBuffer payload = codec.encodeImage(book, Book.MAX_DEPTH);
+        DirectBuffer payload = codec.encodeImage(book);
         frame.wrap(frameBytes, 0, PAYLOAD_OFFSET + payload.capacity());
         Frame.encode(updateEncoder, frame, 0, payload.capacity()).symbol(symbol).stale(Booleans.encode(book.isStale()));
         frame.putBytes(PAYLOAD_OFFSET, payload, 0, payload.capacity());

@@ -157,6 +157,9 @@ final class PublisherBooks implements BookSource {
         for (int index = 0; index < changedCount; index++) {
             int topicIndex = batchTopicIndexes[index];
             levelPrefetcher.addBook(orderBooks[topicIndex], topics.getRequestedDepth(topicIndex));
+            if (topics.getRequestedDepth(topicIndex) > Book.TOP_DEPTH) {
+                loadedSum += records.loadDeepLevels(topicIndex);
+            }
         }
         levelPrefetcher.loadLevels();
         for (int index = 0; index < changedCount; index++) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.transport.Connection;
 import static com.wakefield.wex.simulator.SimulatedCluster.TRADING_DAY;
 import static com.wakefield.wex.testsupport.Frames.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -106,7 +107,7 @@ final class SampleMessages {
         Book book = new Book(SYMBOL);
         book.setLastEvent(1, 1);
         book.getBids().addLevel(RequestGenerator.MID_PRICE, 100, 1);
-        DirectBuffer image = new BookCodec().encodeImage(book, Book.MAX_DEPTH);
+        DirectBuffer image = new BookCodec().encodeImage(book);
         return List.of(
                 encode(
                         new FeedStatusEncoder(),

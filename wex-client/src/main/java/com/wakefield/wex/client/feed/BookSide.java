@@ -67,10 +67,8 @@ public final class BookSide implements BookView.Levels {
         return words[words.length / 2] + words[words.length - 1];
     }
 
-    boolean isLevelEqual(int level, BookSide other, int otherLevel) {
-        int index = getWordIndex(level);
-        int otherIndex = other.getWordIndex(otherLevel);
-        return words[index] == other.words[otherIndex] && words[index + 1] == other.words[otherIndex + 1];
+    int getCapacity() {
+        return words.length / WORDS_PER_LEVEL;
     }
 
     private int getWordIndex(int level) {

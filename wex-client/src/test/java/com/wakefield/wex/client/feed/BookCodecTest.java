@@ -17,12 +17,11 @@ class BookCodecTest {
     private final Book received = new Book(1);
 
     @Test
-    void shouldRebuildEveryBookFromAChainOfDifferences() {
+    void shouldRebuildEveryBookFromItsImage() {
         for (int sequence = 1; sequence < 2_000; sequence++) {
             Book expected = createRandomBook(sequence);
 
-            assertThat(applyUpdate(encoder.encodeDifference(received, expected, Book.MAX_DEPTH)))
-                    .isTrue();
+            assertThat(applyUpdate(encoder.encodeImage(expected))).isTrue();
 
             assertThat(received).hasToString(expected.toString());
         }
@@ -38,7 +37,7 @@ class BookCodecTest {
             expected.getAsks().addLevel(1 + level * 222_222_211, Long.MAX_VALUE, Integer.MAX_VALUE);
         }
 
-        assertThat(applyUpdate(encoder.encodeImage(expected, Book.MAX_DEPTH))).isTrue();
+        assertThat(applyUpdate(encoder.encodeImage(expected))).isTrue();
 
         assertThat(received).hasToString(expected.toString());
     }
@@ -47,7 +46,7 @@ class BookCodecTest {
     void shouldRefuseEveryFlippedBitAndEveryTruncation() {
         Book base = createRandomBook(1);
         received.copyFrom(base);
-        DirectBuffer update = encoder.encodeDifference(base, createRandomBook(2), Book.MAX_DEPTH);
+        DirectBuffer update = encoder.encodeImage(createRandomBook(2));
 
         for (int bitIndex = 0; bitIndex < update.capacity() * Byte.SIZE; bitIndex++) {
             byte[] damaged = Arrays.copyOf(update.byteArray(), update.capacity());
@@ -63,13 +62,10 @@ class BookCodecTest {
     }
 
     @Test
-    void shouldRefuseAnOlderImageAndADifferenceFromAnotherBase() {
+    void shouldRefuseAnOlderImage() {
         received.copyFrom(createRandomBook(5));
 
-        assertThat(applyUpdate(encoder.encodeImage(createRandomBook(4), Book.MAX_DEPTH)))
-                .isFalse();
-        assertThat(applyUpdate(encoder.encodeDifference(createRandomBook(6), createRandomBook(7), Book.MAX_DEPTH)))
-                .isFalse();
+        assertThat(applyUpdate(encoder.encodeImage(createRandomBook(4)))).isFalse();
     }
 
     private boolean applyUpdate(DirectBuffer update) {

@@ -66,7 +66,7 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
         Book book = new Book(symbol);
         book.setLastEvent(sequence, 1);
         book.getBids().addLevel(price, MarketRules.MAX_QUANTITY, 1);
-        DirectBuffer image = new BookCodec().encodeImage(book, Book.MAX_DEPTH);
+        DirectBuffer image = new BookCodec().encodeImage(book);
         image.byteArray()[image.capacity() / 2] ^= (byte) flippedBits;
         server.execute(() -> connection
                 .append(new BookUpdateEncoder(), image, 0, image.capacity())

@@ -8,14 +8,14 @@ package com.wakefield.wex.marketdata.conflation;
  * when a pong arrives every {@code ln(2) * DECAY_TIME_NS}, and doubles in each round trip while pongs arrive at once.
  *
  * <p>A pong costs as many system calls as a round of updates. So a subscriber whose last pong showed no backlog gets
- * about 460 ms of its rate, and a ping every three quarters of that.
+ * about 600 ms of its rate, and a ping every five sixths of that.
  */
 public final class CreditWindow {
     static final int MIN_BYTES = 1024;
     static final int MAX_BYTES = 1 << 20;
 
     private static final double DECAY_TIME_NS = 200e6;
-    private static final double NO_BACKLOG_DECAY_TIME_NS = 250e6;
+    private static final double NO_BACKLOG_DECAY_TIME_NS = 280e6;
 
     /** A ping that takes longer to be echoed has waited behind unread updates. */
     private static final long BACKLOG_ROUND_TRIP_NS = 50_000_000;
@@ -27,6 +27,7 @@ public final class CreditWindow {
     private long acknowledgedPosition;
     private long lastPingNs;
     private long lastPongNs;
+    private long lastPongIntervalNs;
     private boolean backlogged = true;
 
     public CreditWindow() {
@@ -47,7 +48,7 @@ public final class CreditWindow {
     }
 
     public boolean isPingDue() {
-        return sentPosition - pingPosition >= (backlogged ? windowBytes / 2 : windowBytes * 3 / 4);
+        return sentPosition - pingPosition >= (backlogged ? windowBytes / 2 : windowBytes * 5 / 6);
     }
 
     /** Returns the position to send in a ping. */
@@ -57,9 +58,11 @@ public final class CreditWindow {
         return pingPosition;
     }
 
-    /** Returns whether the subscriber has not read the latest ping, although it was sent some time ago. */
+    /** Returns whether the last pong showed a backlog, of which a third of the window or more is still unread. */
     boolean isReadingSlowly() {
-        return acknowledgedPosition < pingPosition && lastPongNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
+        return sentPosition - acknowledgedPosition >= windowBytes / 3
+                && backlogged
+                && lastPongIntervalNs > BACKLOG_ROUND_TRIP_NS;
     }
 
     /** Returns credit up to {@code position}. Ignores an unsolicited pong, which WebSocket clients may send. */
@@ -71,6 +74,7 @@ public final class CreditWindow {
             windowBytes =
                     (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, decayedBytes + position - acknowledgedPosition));
             acknowledgedPosition = position;
+            lastPongIntervalNs = nowNs - lastPongNs;
             lastPongNs = nowNs;
         }
     }

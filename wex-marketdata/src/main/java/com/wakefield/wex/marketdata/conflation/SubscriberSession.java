@@ -89,7 +89,7 @@ public final class SubscriberSession {
     /** The subscriber has read everything before the ping that carried {@code position}. */
     public void onPong(long position) {
         window.onPong(position, loop.getNowNs());
-        if (defersBacklog && window.isReadingSlowly()) {
+        if (defersBacklog && !imageScanDue && window.isReadingSlowly()) {
             // The next round comes before the subscriber runs out of updates, so one write can do for both.
             conflator.getScheduler().scheduleRounds();
         } else {
@@ -256,8 +256,10 @@ public final class SubscriberSession {
     private void prefetchBatch() {
         long sum = 0;
         for (int index = 0; index < batch.count; index++) {
-            sum += topics.getRecords().loadTop(batch.topicIndexes[index])
-                    + encodings.loadEntry(batch.topicIndexes[index], depth);
+            int topicIndex = batch.topicIndexes[index];
+            sum += topics.getSymbol(topicIndex)
+                    + topics.getRecords().loadTop(topicIndex)
+                    + encodings.loadEntry(topicIndex, depth);
         }
         for (int index = 0; index < batch.count; index++) {
             batch.changedSinceNs[index] = topics.getChangedSinceNs(

@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.SymbolListEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -73,7 +74,9 @@ final class ChildLink implements ConnectionHandler {
                 nextTopicIndex = nextTopicIndex + 1 < child.getCount() ? nextTopicIndex + 1 : 0;
             }
             if (bookCount > 0) {
-                window.consumeCredit(batch.sendBooks(connection, child, batchTopicIndexes, bookCount));
+                DirectBuffer frame = batch.encodeFrame(child, batchTopicIndexes, bookCount);
+                connection.appendFrames(frame, 0, frame.capacity());
+                window.consumeCredit(frame.capacity());
                 sendPingIfDue();
             }
         }

@@ -11,23 +11,22 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
 import com.wakefield.wex.protocol.codec.BookDifferencesEncoder;
-import com.wakefield.wex.transport.Connection;
 import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The payload of a {@code BookDifferences} message, which carries the changed words of {@link BookRecords}. A relay
- * applies and forwards them without decoding a book. Each book is this sequence of integers:
+ * Encodes and applies {@code BookDifferences} messages, which carry the changed words of {@link BookRecords}, so that a
+ * relay never decodes a book. The payload starts with a four-byte key per book, so that the receiver can prefetch their
+ * records: the topic ID, above one bit that is set for ten levels. Each book is then these integers:
  *
  * <pre>
- * topic ID, above one bit that is set for ten levels
  * symbol sequence of the base, or 0 for an image
  * word mask, then the new value of each of its words
- * timestamp of the last event minus {@code changedSinceNs}
+ * timestamp of the last event minus changedSinceNs
  * </pre>
  *
- * <p>An integer is a length byte and that many little-endian bytes. Unlike a varint, it takes no branch to read or
- * write. The topic IDs of all books come first, in four bytes each, so that the receiver can prefetch their records.
+ * <p>An integer is a length byte and that many little-endian bytes, which takes one load or store for any value.
  */
 final class DifferenceBatch {
     static final int MAX_BOOK_COUNT = 64;
@@ -35,12 +34,15 @@ final class DifferenceBatch {
     /** Bounds how far a damaged length byte can move the offset. */
     private static final int LENGTH_MASK = 0xf;
 
+    private static final int BOOK_COUNT_OFFSET = Frame.HEADER_LENGTH + BookDifferencesEncoder.bookCountEncodingOffset();
+    private static final int PAYLOAD_OFFSET = Frame.HEADER_LENGTH + BookDifferencesEncoder.BLOCK_LENGTH;
     private static final int MAX_LENGTH = MAX_BOOK_COUNT * (BookRecords.WORD_COUNT + 4) * (1 + LENGTH_MASK);
 
     private final Conflator conflator;
     private final BookTopics topics;
     private final BookRecords records;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_LENGTH]);
+    private final UnsafeBuffer view = new UnsafeBuffer();
     private final CRC32C checksum = new CRC32C();
     private final BookDifferencesEncoder encoder = new BookDifferencesEncoder();
     private final BookDifferencesDecoder decoder = new BookDifferencesDecoder();
@@ -55,21 +57,20 @@ final class DifferenceBatch {
         this.records = topics.getRecords();
     }
 
-    /** Sends the first {@code bookCount} of {@code topicIndexes}, and returns the length of the payload. */
-    int sendBooks(Connection connection, ChildTopics child, int[] topicIndexes, int bookCount) {
-        offset = bookCount * Integer.BYTES;
+    /** Returns a frame with the first {@code bookCount} of {@code topicIndexes}, which is valid until the next call. */
+    DirectBuffer encodeFrame(ChildTopics child, int[] topicIndexes, int bookCount) {
+        offset = getKeyOffset(bookCount);
         for (int index = 0; index < bookCount; index++) {
             int topicIndex = topicIndexes[index];
             int depth = Math.min(child.getDepth(topicIndex), topics.getAvailableDepth(topicIndex));
             int key = (child.getTopicId(topicIndex) << 1) | (depth / Book.MAX_DEPTH);
-            buffer.putInt(index * Integer.BYTES, key, LITTLE_ENDIAN);
+            buffer.putInt(getKeyOffset(index), key, LITTLE_ENDIAN);
             writeBook(child, topicIndex, depth);
         }
-        connection
-                .append(encoder, buffer, 0, offset)
-                .checksum(computeChecksum(offset))
-                .bookCount((short) bookCount);
-        return offset;
+        Frame.encode(encoder, buffer, 0, offset - PAYLOAD_OFFSET).bookCount((short) bookCount);
+        encoder.checksum(computeChecksum(offset));
+        view.wrap(buffer, 0, offset);
+        return view;
     }
 
     /**
@@ -79,17 +80,17 @@ final class DifferenceBatch {
      * @throws ProtocolException if the message is damaged, or a difference has another base
      */
     long applyBooks(Frame frame) {
-        int length = frame.getPayloadLength(frame.decode(decoder));
-        int bookCount = decoder.bookCount();
+        int length = frame.getLength();
+        int bookCount = frame.decode(decoder).bookCount();
         if (length > MAX_LENGTH || bookCount > MAX_BOOK_COUNT) {
             throw new ProtocolException("BookDifferences is too large: " + bookCount + " books, " + length + " bytes");
         }
-        buffer.putBytes(0, frame.getBuffer(), frame.getPayloadOffset(decoder), length);
+        buffer.putBytes(0, frame.getBuffer(), frame.getOffset(), length);
         if (decoder.checksum() != computeChecksum(length)) {
             throw new ProtocolException("BookDifferences has a wrong checksum");
         }
         prefetchRecords(bookCount);
-        offset = bookCount * Integer.BYTES;
+        offset = getKeyOffset(bookCount);
         long changedSinceNs = 0;
         for (int index = 0; index < bookCount; index++) {
             int key = getKey(index);
@@ -139,7 +140,11 @@ final class DifferenceBatch {
     }
 
     private int getKey(int bookIndex) {
-        return buffer.getInt(bookIndex * Integer.BYTES, LITTLE_ENDIAN);
+        return buffer.getInt(getKeyOffset(bookIndex), LITTLE_ENDIAN);
+    }
+
+    private static int getKeyOffset(int bookIndex) {
+        return PAYLOAD_OFFSET + bookIndex * Integer.BYTES;
     }
 
     private void writeInteger(long value) {
@@ -160,7 +165,7 @@ final class DifferenceBatch {
 
     private int computeChecksum(int length) {
         checksum.reset();
-        checksum.update(buffer.byteArray(), 0, length);
+        checksum.update(buffer.byteArray(), BOOK_COUNT_OFFSET, length - BOOK_COUNT_OFFSET);
         return (int) checksum.getValue();
     }
 }
