@@ -76,8 +76,8 @@ scenario=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInA
 check_mutation publish-unsaved-entries JournalStream \
   'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
 check_mutation publish-mid-sweep PublisherBooks \
-  'report.symbolSequence() == 0' 'report.symbolSequence() == 0 || report.requestId() == 0' \
-  'report.timestampNs());' 'report.timestampNs()); getBook(topicIndex).setLastEvent(report.symbolSequence(), 1);'
+  'setLastEvent(book.getSymbolSequence(),' 'setLastEvent(book.getSymbolSequence() & -2,'
+check_mutation forget-skipped-versions BookTopics 'wordMask |= history' 'wordMask = history'
 check_mutation never-resubscribe FeedClient \
   'subscriptions.values().forEach(FeedClient.this::requestImage);' \
   'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
