@@ -48,6 +48,9 @@ Chosen: 64-bit fingerprints in extendible hash tables in native memory, and one 
 split moves 208 keys, so there is no rehash pause. The snapshot is a copy of the arena. The trade-offs: a collision refuses a new
 ID (n²/2⁶⁵ a session and day), memory grows all day with random IDs, and only the last 4,096 closed orders answer a status request.
 
+At the daily limit, 20 million random IDs took 13.8 bytes each, and the failover 464 ms (one run; load average 20 to 55, confined
+to 14 cores). A wiped node needed 102 s until it was ready, nearly all of it to copy 7 GB of old logs.
+
 A guess that was wrong: counter IDs were expected to stay under 1 byte. Three interleaved prefixes took 1.04.
 
 ## Elections
@@ -60,5 +63,9 @@ A backup proxies bytes to the primary. Refusing would cost an engine one reconne
 backups would keep two thirds of the connections through a failover, but needs exactly-once forwarding of inputs between FIX nodes.
 
 ## Tests
+
+`RandomFaultsTest` passed seeds 1 to 1,000. Of seven planted bugs it caught six by seed 2: resending orders, resending no cancels,
+busy before the replay ends, an unsaved inbound MsgSeqNum, no duplicate check, and a miscounted mass cancel. In 15 seeds it missed a
+snapshot without stream positions, which `FixStateTest` now covers.
 
 `MalformedInputTest` found one defect: a MsgType of NUL produced a BusinessMessageReject without its required RefMsgType.

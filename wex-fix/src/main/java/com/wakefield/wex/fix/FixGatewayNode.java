@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.ReplicatedNode;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Endpoint;
@@ -26,7 +27,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** One of the three nodes of a FIX gateway shard. docs/fix-gateway.md describes the design. */
-public final class FixGatewayNode implements ManagedNode {
+public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     /** The ClOrdIDs that one session may use in a trading day. */
     public static final int MAX_CL_ORD_ID_COUNT = 20_000_000;
 
@@ -72,18 +73,8 @@ public final class FixGatewayNode implements ManagedNode {
     }
 
     @Override
-    public Role getRole() {
-        return replica.getNodeRole();
-    }
-
-    @Override
-    public boolean isReady() {
-        return replica.getServingRole() != ReplicaRole.RECOVERING && replica.hasCompleteHistory();
-    }
-
-    @Override
-    public void startHandover() {
-        replica.startHandover();
+    public Replica<?> getReplica() {
+        return replica;
     }
 
     @Override
@@ -93,22 +84,12 @@ public final class FixGatewayNode implements ManagedNode {
     }
 
     @Override
-    public boolean isDrained() {
-        return replica.isDrained();
-    }
-
-    @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
         counters.collectMetrics(sink);
         sink.addGauge("fix_proxied_connections", "FIX connections passed on to the primary.", port.getProxyCount());
         sink.addGauge("fix_state_bytes", "Memory of the orders and ClOrdIDs.", (double)
                 replica.getStateMachine().getNativeMemoryBytes());
-    }
-
-    @Override
-    public void close() {
-        replica.close();
     }
 
     private ReplicaOptions createOptions(NodeConfig node, LogSizes logSizes) {

@@ -12,18 +12,18 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.ReplicatedNode;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node.Role;
 import java.util.List;
 
 /**
  * One replica of a partition: it sequences gateways' inputs when primary, matches saved inputs, and serves the results.
  */
-public final class ReplicaNode implements ManagedNode {
+public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private final ClusterConfig config;
     private final int partition;
     private final Replica<PartitionState> replica;
@@ -48,14 +48,9 @@ public final class ReplicaNode implements ManagedNode {
         loop.addAgent(this::doWork);
     }
 
-    /** Returns the replica, for reading its state. */
+    @Override
     public Replica<?> getReplica() {
         return replica;
-    }
-
-    @Override
-    public Role getRole() {
-        return replica.getNodeRole();
     }
 
     @Override
@@ -66,11 +61,6 @@ public final class ReplicaNode implements ManagedNode {
     }
 
     @Override
-    public boolean isReady() {
-        return replica.getServingRole() != ReplicaRole.RECOVERING && replica.hasCompleteHistory();
-    }
-
-    @Override
     public void registerOperations(OperationRegistry registry) {
         commandService.registerOperations(registry);
     }
@@ -78,26 +68,6 @@ public final class ReplicaNode implements ManagedNode {
     @Override
     public void onConfigChange(ClusterConfig newConfig) {
         commandService.onConfigChange(newConfig);
-    }
-
-    @Override
-    public void startHandover() {
-        replica.startHandover();
-    }
-
-    @Override
-    public void startDrain() {
-        replica.startDrain();
-    }
-
-    @Override
-    public boolean isDrained() {
-        return replica.isDrained();
-    }
-
-    @Override
-    public void close() {
-        replica.close();
     }
 
     private static ReplicaOptions createOptions(ClusterConfig config, NodeConfig node, LogSizes logSizes) {

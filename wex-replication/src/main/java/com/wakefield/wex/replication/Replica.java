@@ -32,7 +32,6 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.Worker;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -122,15 +121,6 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
      */
     public ReplicaRole getServingRole() {
         return servingRole;
-    }
-
-    /** Returns the role that the node reports to operators. */
-    public Node.Role getNodeRole() {
-        return switch (state.getRole()) {
-            case PRIMARY -> Node.Role.PRIMARY;
-            case BACKUP -> Node.Role.BACKUP;
-            default -> Node.Role.RECOVERING;
-        };
     }
 
     /** Returns the index of the primary, if that is another replica and it is responding. */

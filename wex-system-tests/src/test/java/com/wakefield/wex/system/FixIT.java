@@ -36,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -47,6 +48,7 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.SecondaryExecID;
 import quickfix.field.Side;
+import quickfix.field.Text;
 
 // QuickFIX/J keeps its sessions in a static table, by CompID.
 @Execution(ExecutionMode.SAME_THREAD)
@@ -116,11 +118,45 @@ class FixIT extends SystemTestBase {
         for (Endpoint endpoint : loadConfig().getFixEndpoints(findAccount("fix-1"))) {
             try (QuickFixMember member = new QuickFixMember(
                     workingDirectory, findAccount("fix-1"), Collections.nCopies(3, endpoint), settings)) {
-                member.sendOrder(endpoint.toString(), Side.BUY, 1);
-                WexProcess.waitUntil("the acceptance", () -> countReports(member, ExecType.NEW) > 0);
-                assertThat(member.listValues(ExecType.NEW, ClOrdID.FIELD)).containsExactly(endpoint.toString());
+                sendBidAndWait(member, endpoint.toString(), ExecType.NEW);
             }
         }
+    }
+
+    @Test
+    void shouldFollowAnOperatorThroughARollingRestartTheCloseAndTheNextDay() throws ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        try (QuickFixMember member = logOn("fix-1")) {
+            sendBidAndWait(member, "day order", ExecType.NEW);
+            runWex("admin restart --kind fix-gateway --dir D");
+            runWex("admin halt ACME --dir D");
+            sendBidAndWait(member, "during the halt", ExecType.REJECTED);
+            runWex("admin resume ACME --dir D");
+            runWex("admin close --dir D");
+            WexProcess.waitUntil("the expiry", () -> countReports(member, ExecType.EXPIRED) > 0);
+
+            assertThat(member.listValues(ExecType.REJECTED, Text.FIELD)).containsExactly("halted");
+            assertThat(member.listValues(ExecType.EXPIRED, ClOrdID.FIELD)).containsExactly("day order");
+            assertThat(member.getRejectsAndResets()).isEmpty();
+        }
+
+        runWex("admin next-day 2999-01-01 --dir D");
+        runWex("admin open --dir D");
+        IoUtil.delete(workingDirectory.resolve("fix-store").toFile(), false);
+
+        try (QuickFixMember member = logOn("fix-1")) {
+            sendBidAndWait(member, "day order", ExecType.NEW);
+        }
+    }
+
+    private static void sendBidAndWait(QuickFixMember member, String clOrdId, char expectedExecType) {
+        member.sendOrder(clOrdId, Side.BUY, 1);
+        WexProcess.waitUntil(
+                "the answer to " + clOrdId,
+                () -> Stream.of(ExecType.NEW, ExecType.REJECTED)
+                        .anyMatch(execType ->
+                                member.listValues(execType, ClOrdID.FIELD).contains(clOrdId)));
+        assertThat(member.listValues(expectedExecType, ClOrdID.FIELD)).containsExactly(clOrdId);
     }
 
     private static void verifyFills(

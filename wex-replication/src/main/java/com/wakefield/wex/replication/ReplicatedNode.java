@@ -1,0 +1,44 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.transport.Node;
+
+/** A node whose role, readiness and maintenance are those of its {@link Replica}. */
+public interface ReplicatedNode extends Node {
+    Replica<?> getReplica();
+
+    @Override
+    default Role getRole() {
+        return switch (getReplica().getRole()) {
+            case PRIMARY -> Role.PRIMARY;
+            case BACKUP -> Role.BACKUP;
+            default -> Role.RECOVERING;
+        };
+    }
+
+    @Override
+    default boolean isReady() {
+        return getReplica().getServingRole() != ReplicaRole.RECOVERING
+                && getReplica().hasCompleteHistory();
+    }
+
+    @Override
+    default void startHandover() {
+        getReplica().startHandover();
+    }
+
+    @Override
+    default void startDrain() {
+        getReplica().startDrain();
+    }
+
+    @Override
+    default boolean isDrained() {
+        return getReplica().isDrained();
+    }
+
+    @Override
+    default void close() {
+        getReplica().close();
+    }
+}
