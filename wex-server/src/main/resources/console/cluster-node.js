@@ -38,6 +38,11 @@ export class ClusterNode {
     return this.sample.ready || this.sample.role === "recovering" ? this.sample.role : "unready";
   }
 
+  /** @returns {boolean} whether there have been two samples to derive rates from */
+  hasRates() {
+    return this.#rateWindow !== undefined;
+  }
+
   /** @returns {boolean} */
   isReady() {
     return this.sample?.ready ?? false;

@@ -31,11 +31,14 @@ export class Cluster {
     }
   }
 
-  /** @param {SampleEvent | DownEvent} event */
+  /**
+   * @param {SampleEvent | DownEvent} event
+   * @returns {boolean} whether the node's state has changed
+   */
   applyNodeEvent(event) {
     const node = this.nodesByName.get(event.name);
     if (node === undefined) {
-      return;
+      return false;
     }
     const previousState = node.getState();
     node.applyEvent(event);
@@ -44,6 +47,7 @@ export class Cluster {
       const change = { timeMs: Date.now(), state, text: describeState(node) };
       this.changes = [change, ...this.changes].slice(0, MAX_CHANGE_COUNT);
     }
+    return state !== previousState;
   }
 
   /**

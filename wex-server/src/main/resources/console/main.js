@@ -44,21 +44,26 @@ function applyEvent(event) {
     location.reload();
   } else if (event.type === "topology") {
     cluster.applyTopology(event);
-  } else if (event.type === "sample" || event.type === "down") {
-    cluster.applyNodeEvent(event);
-  } else {
+  } else if (event.type === "book" || event.type === "book_error") {
     bookPanel.applyEvent(event);
+    renderContent("book", bookPanel.createContent());
+  } else if (cluster.applyNodeEvent(event)) {
+    scheduleRender();
   }
 }
 
 /** @param {boolean} disconnected */
 function setDisconnected(disconnected) {
-  isDisconnected = disconnected;
-  scheduleRender();
+  if (disconnected !== isDisconnected) {
+    isDisconnected = disconnected;
+    document.body.classList.toggle("disconnected", disconnected);
+    renderContent("connection", disconnected ? createConnectionWarning() : []);
+  }
 }
 
+/** Drawing a large cluster is slow, so it happens once per tick and after a node's state changes, not per sample. */
 function scheduleRender() {
-  if (!isRenderScheduled) {
+  if (!isRenderScheduled && cluster.topology !== undefined) {
     isRenderScheduled = true;
     setTimeout(renderPage, RENDER_DELAY_MS);
   }
@@ -66,19 +71,15 @@ function scheduleRender() {
 
 function renderPage() {
   isRenderScheduled = false;
-  document.body.classList.toggle("disconnected", isDisconnected);
-  renderContent("connection", isDisconnected ? createConnectionWarning() : []);
-  if (cluster.topology !== undefined) {
-    renderContent("status", createStatus(cluster));
-    renderContent("figures", createFigures(cluster));
-    renderContent("gateways", createGateways(cluster));
-    renderContent("partitions", createPartitions(cluster));
-    renderContent("charts", createCharts(cluster, history));
-    renderContent("relay-tree", [createRelayTree(cluster)]);
-    renderContent("changes", cluster.changes.map(createChange));
-    renderContent("hot-symbols", createHotSymbols(cluster));
-    renderContent("book", bookPanel.createContent());
-  }
+  renderContent("status", createStatus(cluster));
+  renderContent("figures", createFigures(cluster));
+  renderContent("gateways", createGateways(cluster));
+  renderContent("partitions", createPartitions(cluster));
+  renderContent("charts", createCharts(cluster, history));
+  renderContent("relay-tree", [createRelayTree(cluster)]);
+  renderContent("changes", cluster.changes.map(createChange));
+  renderContent("hot-symbols", createHotSymbols(cluster));
+  renderContent("book", bookPanel.createContent());
 }
 
 /** @returns {Element[]} */
@@ -113,6 +114,7 @@ function onTick() {
     openStream();
   } else if (!isDisconnected) {
     history = extendHistory(history, cluster);
+    scheduleRender();
   }
 }
 

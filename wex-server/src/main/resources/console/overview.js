@@ -92,10 +92,11 @@ function computeTotals(cluster) {
   const publishers = cluster.getCurrentPublishers();
   const edgeNodes = cluster.getFeedTiers().at(-1) ?? [];
   const hasAllPartitions = publishers.length === cluster.replicaSets.length;
+  const hasRates = gateways.some((node) => node.hasRates());
   return {
     timeMs: Date.now(),
-    inputRate: sumValues(cluster.getPartitionRates("inputs")),
-    busyRate: sumValues(cluster.getPartitionRates("busy_replies")),
+    inputRate: hasRates ? sumValues(cluster.getPartitionRates("inputs")) : undefined,
+    busyRate: hasRates ? sumValues(cluster.getPartitionRates("busy_replies")) : undefined,
     saveP50Us: findWorstLatencyUs(gateways, "partition", "p50_us"),
     saveP99Us: findWorstLatencyUs(gateways, "partition", "p99_us"),
     feedP50Us: findWorstLatencyUs(edgeNodes, "feed", "p50_us"),

@@ -22,17 +22,11 @@ const MAX_RADIUS = 8;
  */
 export function createRelayTree(cluster) {
   const cells = layOutTiers(cluster.getFeedTiers());
-  const cellsByEndpoint = new Map(cells.map((cell) => [cell.node.config.feed_endpoint, cell]));
-  const links = cells.flatMap((child) =>
-    child.node.getSeries("feed_parent_ready").flatMap(([endpoint, ready]) => {
-      const parent = cellsByEndpoint.get(endpoint);
-      return parent ? createLink(parent, child, ready === 1) : [];
-    }),
-  );
   return createElement(
     "svg",
     { viewBox: `0 0 ${WIDTH} ${(cells.at(-1)?.y ?? 0) + MARGIN}`, role: "img", "aria-label": "Relay tree" },
-    createElement("g", {}, ...links),
+    createElement("path", { class: "link up", d: formatLinks(cells, true) }),
+    createElement("path", { class: "link unready", d: formatLinks(cells, false) }),
     ...cells.map(createFeedNode),
   );
 }
@@ -62,17 +56,23 @@ function layOutTiers(tiers) {
 }
 
 /**
- * @param {Cell} parent
- * @param {Cell} child
- * @param {boolean} isReady
- * @returns {Element}
+ * @param {Cell[]} cells
+ * @param {boolean} isReady selects the links whose parent is ready, or the others
+ * @returns {string} an SVG path
  */
-function createLink(parent, child, isReady) {
-  const middleY = (parent.y + child.y) / 2;
-  return createElement("path", {
-    class: `link ${isReady ? "up" : "unready"}`,
-    d: `M${parent.x},${parent.y} C${parent.x},${middleY} ${child.x},${middleY} ${child.x},${child.y}`,
-  });
+function formatLinks(cells, isReady) {
+  const cellsByEndpoint = new Map(cells.map((cell) => [cell.node.config.feed_endpoint, cell]));
+  let path = "";
+  for (const child of cells) {
+    for (const [endpoint, ready] of child.node.getSeries("feed_parent_ready")) {
+      const parent = cellsByEndpoint.get(endpoint);
+      if (parent && Boolean(ready) === isReady) {
+        const middleY = (parent.y + child.y) / 2;
+        path += `M${parent.x},${parent.y} C${parent.x},${middleY} ${child.x},${middleY} ${child.x},${child.y}`;
+      }
+    }
+  }
+  return path;
 }
 
 /**
