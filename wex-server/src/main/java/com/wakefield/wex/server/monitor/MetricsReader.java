@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks have no result.
 final class MetricsReader {
     private static final long LOOP_TIMEOUT_MS = 1_000;
+    private static final long POLL_INTERVAL_MS = 5;
 
     /** Bounds the loop's work, however often a client asks. */
     private static final long MIN_READ_INTERVAL_MS = 50;
@@ -28,15 +29,14 @@ final class MetricsReader {
     private final EventLoop loop;
     private final ScheduledExecutorService httpExecutor;
     private final Consumer<MetricSink> processMetrics;
-    private final Runnable loopTask = this::collectOnLoop;
-    private final Runnable collectedTask = this::onCollected;
     private final List<StageLatencies> latencyAccumulators = new ArrayList<>();
     private final List<Consumer<Metrics>> callbacks = new ArrayList<>();
     private @Nullable Future<?> timeout;
     private @Nullable Node node;
+    private boolean collecting;
 
     // While this is set, the loop owns the two fields below it.
-    private boolean collecting;
+    private volatile boolean loopTaskPending;
     private final StageLatencies newLatencies = new StageLatencies();
     private Metrics newMetrics = new Metrics();
 
@@ -74,17 +74,24 @@ final class MetricsReader {
         if (!collecting && !callbacks.isEmpty()) {
             collecting = true;
             newMetrics = new Metrics();
-            loop.execute(loopTask);
+            loopTaskPending = true;
+            loop.execute(this::collectOnLoop);
+            pollLoopTask();
         }
     }
 
     private void collectOnLoop() {
         requireNonNull(node).collectMetrics(newMetrics);
         loop.getStageLatencies().swapWith(newLatencies);
-        httpExecutor.execute(collectedTask);
+        loopTaskPending = false;
     }
 
-    private void onCollected() {
+    /** Polling spares the loop a system call to wake this thread, which would double its cost. */
+    private void pollLoopTask() {
+        if (loopTaskPending) {
+            httpExecutor.schedule(this::pollLoopTask, POLL_INTERVAL_MS, MILLISECONDS);
+            return;
+        }
         latencyAccumulators.forEach(accumulator -> accumulator.addAll(newLatencies));
         newLatencies.reset();
         httpExecutor.schedule(this::allowCollecting, MIN_READ_INTERVAL_MS, MILLISECONDS);
