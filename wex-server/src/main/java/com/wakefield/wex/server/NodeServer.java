@@ -139,6 +139,9 @@ public final class NodeServer {
         } else if (config.settings().warmUp() && cpuPlan.spinNs() > 0) {
             LOG.info("warmed up with {} books", FeedWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
+        if (cpuPlan.spinNs() > 0) {
+            monitor.warmUp();
+        }
         ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config, nodeConfig);
         OperationRegistry registry =
                 admin.attachLoop(loop, newVersion -> applyVersion(loop, node, config.tradingDay(), newVersion));

@@ -52,6 +52,15 @@ public final class NodeMonitor {
                 SAMPLES_PATH, new SampleStream(server.getExecutor(), reader, healthMonitor::getHealth)::openStream);
     }
 
+    /**
+     * Initializes the Prometheus library. Its megabyte of state would otherwise lengthen collections during trading.
+     */
+    public void warmUp() {
+        Metrics metrics = new Metrics();
+        collectProcessMetrics(metrics);
+        new PrometheusPage(getNodeLabels()).formatPage(metrics, new StageLatencies());
+    }
+
     /** Call this on the loop's thread before it runs. Until then, the node is reported as recovering. */
     public void startSampling(Node node) {
         healthMonitor.startSampling(node);

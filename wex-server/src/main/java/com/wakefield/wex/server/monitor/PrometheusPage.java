@@ -26,7 +26,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 
-/** A node's metrics in Prometheus' text format. Its classes load at the first scrape, which keeps start-up short. */
+/** A node's metrics in Prometheus' text format. */
 final class PrometheusPage {
     private static final String NAME_PREFIX = "wex_";
     private static final double MICROS_PER_SECOND = 1e6;
@@ -51,6 +51,10 @@ final class PrometheusPage {
     }
 
     void sendPage(HttpExchange exchange, Metrics metrics, StageLatencies latencies) {
+        exchange.sendBody(HttpResponseStatus.OK, WRITER.getContentType(), formatPage(metrics, latencies));
+    }
+
+    byte[] formatPage(Metrics metrics, StageLatencies latencies) {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
         JVM_REGISTRY.scrape().forEach(snapshots::metricSnapshot);
         for (List<Metric> series : metrics.groupByName().values()) {
@@ -63,7 +67,7 @@ final class PrometheusPage {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        exchange.sendBody(HttpResponseStatus.OK, WRITER.getContentType(), body.toByteArray());
+        return body.toByteArray();
     }
 
     private CounterSnapshot createCounter(List<Metric> series) {
