@@ -58,7 +58,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         RecoveryPlan plan = confirmation == null ? null : RecoveryPlan.parse(confirmation);
         if (plan != null && directories.hasApplied(plan.recoveryNumber())) {
             printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
-            startPartition(replicas);
+            startPartition(replicas, directories);
         } else if (!primaries.isEmpty()) {
             throw new IllegalStateException(
                     "partition " + partition + " is not halted: its primary is " + NodeControl.formatNames(primaries));
@@ -68,7 +68,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             throw new IllegalArgumentException(plan.sourceName() + " is not a replica of partition " + partition);
         } else {
             applyPlan(client, directories, plan);
-            startPartition(replicas);
+            startPartition(replicas, directories);
         }
     }
 
@@ -80,8 +80,9 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
 
     private ReplicaDirectories findLocalDirectories(List<NodeConfig> replicas) {
         Path root = dataRoot == null ? openLocalDirectory().getDataRoot() : dataRoot;
+        boolean isSingleHost = replicas.stream().map(NodeConfig::host).distinct().count() == 1;
         List<NodeConfig> localReplicas = replicas.stream()
-                .filter(replica -> replica.isOnLoopback() || Files.isDirectory(root.resolve(replica.name())))
+                .filter(replica -> isSingleHost || Files.isDirectory(root.resolve(replica.name())))
                 .toList();
         if (localReplicas.isEmpty()) {
             throw new IllegalArgumentException(root + " has no data directory of " + NodeControl.formatNames(replicas)
@@ -128,8 +129,9 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         }
     }
 
-    private void startPartition(List<NodeConfig> replicas) throws InterruptedException {
-        if (!replicas.stream().allMatch(NodeConfig::isOnLoopback)) {
+    private void startPartition(List<NodeConfig> replicas, ReplicaDirectories directories) throws InterruptedException {
+        boolean isLocalCluster = dataRoot == null && directories.replicas().equals(replicas) && replicas.stream().allMatch(NodeConfig::isOnLoopback);
+ if (!isLocalCluster) {
             printProgress(
                     "once each of their hosts has the same --confirm, start " + NodeControl.formatNames(replicas));
             return;
