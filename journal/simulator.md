@@ -67,3 +67,9 @@ and 6 need thousands of seeds each (that of 5 survived 4,000), so scripted tests
 Skipping the journal's directory sync failed at seed 48 before segments were compressed, and now survives 2,500 seeds, probably
 because compression syncs the directory too. It was removed from the list. The revert of bug 3 failed at seed 694 on one commit and
 survived 2,500 seeds on a later one; it has a scripted test as well.
+
+Four bugs that the seeds miss now each name a scripted scenario in `mutations.sh`, and all four are caught: counting older epochs'
+entries as saved, skipping the directory sync, never resuming a slow member, and truncating inside an entry. The directory sync took
+four attempts. Two cut the power of a whole set in sync mode just after it entered a new segment, and missed the bug; compression or a
+snapshot probably synced the directory first. The third wrote unsaved segments, which start neither, and still missed: the seed drew a loss
+probability of 6%. The scenario now loses every unsynced write.
