@@ -25,6 +25,18 @@ class FeedFailoverTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"publisher-0-0", "relay-1-0", "relay-2-0"})
+    void shouldMoveAwayFromADrainedNode(String nodeName) {
+        startFeed(1);
+
+        feed.getProcess(nodeName).execute(feed.getNode(nodeName)::startDrain);
+        feed.waitUntil(feed.getNode(nodeName)::isDrained);
+        feed.tradeFor(100);
+
+        waitUntilAllAreCurrent();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0", "relay-2-0"})
     void shouldMoveAwayFromAKilledNode(String nodeName) {
         startFeed(1);

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.RestartRequiredException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,6 +72,26 @@ class ItchFeedTest {
             assertThat(replay.packets.get(0)).isEqualTo("A270108P000%20d", sequence);
             assertThat(replay.getMessages()).isEqualTo(expected.subList(sequence - 1, expected.size()));
         }
+    }
+
+    @Test
+    void shouldRebuildWithoutItsCheckpointAndStartANewSessionAfterARecovery() {
+        feed.tradeFor(3_000);
+        assertThat(feed.getDisk(PUBLISHER).listFiles()).contains("checkpoint");
+        List<RuntimeException> failures = new ArrayList<>();
+        feed.getProcess(STANDBY).crash();
+        feed.getProcess(PUBLISHER).setFailureHandler(failures::add);
+
+        feed.getProcess("replica-0-1").execute(() -> feed.getReplica(1).setEpoch(Recoveries.moveCounter(1, 1)));
+        feed.runFor(10);
+        assertThat(failures).singleElement().isInstanceOf(RestartRequiredException.class);
+        assertThat(feed.getDisk(PUBLISHER).listFiles()).doesNotContain("checkpoint");
+
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+        Reader reader = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.runFor(10);
+        assertThat(reader.packets.get(0)).startsWith("A270108Q000");
     }
 
     @Test

@@ -202,6 +202,7 @@ final class MockPartition {
         private final Set<Connection> connections = new LinkedHashSet<>();
         private final Map<Connection, Long> positions = new LinkedHashMap<>();
         private ReplicaRole role;
+        private long epoch = 1;
         private long lastSubscribedPosition = -1;
         private long maxSavedPosition = Long.MAX_VALUE;
 
@@ -226,6 +227,11 @@ final class MockPartition {
             maxSavedPosition = endPosition;
         }
 
+        void setEpoch(long epoch) {
+            this.epoch = epoch;
+            connections.forEach(this::onOpen);
+        }
+
         void setRole(ReplicaRole role) {
             this.role = role;
             connections.forEach(this::onOpen);
@@ -246,7 +252,7 @@ final class MockPartition {
         public void onOpen(Connection connection) {
             connection
                     .append(new ReplicaStatusEncoder())
-                    .epoch(1)
+                    .epoch(epoch)
                     .tradingDay(TRADING_DAY)
                     .partition(0)
                     .role(role);

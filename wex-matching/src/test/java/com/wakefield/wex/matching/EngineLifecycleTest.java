@@ -3,14 +3,18 @@ package com.wakefield.wex.matching;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class EngineLifecycleTest extends EngineFixture {
@@ -41,6 +45,20 @@ class EngineLifecycleTest extends EngineFixture {
             byte[] truncated = Arrays.copyOf(snapshot, length);
             assertThatThrownBy(() -> restoreSnapshot(truncated)).isInstanceOf(EOFException.class);
         }
+    }
+
+    @Test
+    void shouldResumeALostReportAtTheFirstRecoveryNoticeAfterIt() {
+        sendInput(ControlInputs.encodeSessionRules(BUYER, new SessionRules(1, 0, 0, SelfTradePrevention.NONE)));
+        enterBuy(1, 100, "10.00");
+        sendInput(ControlInputs.encodeRecovery(1));
+        sendInput(ControlInputs.encodeRecovery(2));
+
+        assertThat(engine.getRestingOrderCount()).isZero();
+        assertThat(LongStream.of(1, 2, 9, 100_000_000_004L, 100_000_000_009L, 200_000_000_006L)
+                        .map(sequence -> engine.skipUnusedSequences(BUYER, sequence)))
+                .containsExactly(
+                        1L, 100_000_000_002L, 100_000_000_002L, 100_000_000_004L, 200_000_000_005L, 200_000_000_006L);
     }
 
     @Test

@@ -19,8 +19,9 @@ class ConnectorTest {
     private final Simulation simulation = new Simulation(1);
     private final RecordingHandler server = new RecordingHandler();
     private final RecordingHandler client = new RecordingHandler();
-    private final Connector connector = new Connector(
-            simulation.startProcess("client").getLoop(), List.of(FIRST, SECOND), OPTIONS, CREDENTIALS, client);
+    private final SimulatedProcess clientProcess = simulation.startProcess("client");
+    private final Connector connector =
+            new Connector(clientProcess.getLoop(), List.of(FIRST, SECOND), OPTIONS, CREDENTIALS, client);
 
     @Test
     void shouldMoveToTheNextEndpointWhenItsServerCrashes() {
@@ -54,6 +55,22 @@ class ConnectorTest {
         firstServer.crash();
         simulation.runFor(Duration.ofMillis(10));
 
+        assertThat(client.openCount).isEqualTo(2);
+    }
+
+    @Test
+    void shouldLeaveARunningServerWhoseEndpointHasMoved() {
+        Endpoint moved = new Endpoint("moved", 1);
+        SimulatedProcess firstServer = startServer(FIRST);
+        startServer(moved);
+        simulation.runUntil(client::isOpen, TIMEOUT);
+
+        clientProcess.execute(() -> clientProcess.getLoop().getRedirects().moveEndpoint(FIRST, moved));
+        simulation.runUntil(() -> client.openCount == 2, TIMEOUT);
+        firstServer.crash();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(client.isOpen()).isTrue();
         assertThat(client.openCount).isEqualTo(2);
     }
 

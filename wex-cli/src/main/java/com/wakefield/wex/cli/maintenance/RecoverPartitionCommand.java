@@ -80,7 +80,8 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
 
     private ReplicaDirectories findLocalDirectories(List<NodeConfig> replicas) {
         Path root = dataRoot == null ? openLocalDirectory().getDataRoot() : dataRoot;
-        boolean isSingleHost = replicas.stream().map(NodeConfig::host).distinct().count() == 1;
+        boolean isSingleHost =
+                replicas.stream().map(NodeConfig::host).distinct().count() == 1;
         List<NodeConfig> localReplicas = replicas.stream()
                 .filter(replica -> isSingleHost || Files.isDirectory(root.resolve(replica.name())))
                 .toList();
@@ -130,8 +131,10 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
     }
 
     private void startPartition(List<NodeConfig> replicas, ReplicaDirectories directories) throws InterruptedException {
-        boolean isLocalCluster = dataRoot == null && directories.replicas().equals(replicas) && replicas.stream().allMatch(NodeConfig::isOnLoopback);
- if (!isLocalCluster) {
+        boolean isLocalCluster = dataRoot == null
+                && directories.replicas().equals(replicas)
+                && replicas.stream().allMatch(NodeConfig::isOnLoopback);
+        if (!isLocalCluster) {
             printProgress(
                     "once each of their hosts has the same --confirm, start " + NodeControl.formatNames(replicas));
             return;
