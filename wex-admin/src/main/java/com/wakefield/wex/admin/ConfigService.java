@@ -49,13 +49,14 @@ public final class ConfigService {
             EventLoop loop,
             AdminServer server,
             ConfigStore store,
+            ConfigVersion storedVersion,
             NodeConfig node,
             Function<ConfigVersion, CompletableFuture<?>> applier) {
         this.server = server;
         this.registry = server.createRegistry(Runnable::run);
         this.store = store;
         this.applier = applier;
-        this.version = store.loadVersion();
+        this.version = storedVersion;
         this.nodeCredentials =
                 new Credentials(NODE_USERNAME, version.directory().readSecret());
         updateLogins();

@@ -97,15 +97,11 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     }
 
     /**
-     * Reads the operators. A directory of version 0.1.0 has none and gains one here. That secret is derived from the
-     * cluster's, so that every host's copy gains the same.
+     * Gives a directory of version 0.1.0 its first operator. The secret is derived from the cluster's, so that every
+     * host's copy gains the same.
      */
-    List<Credentials> loadOperators() {
-        Path file = path.resolve(OperatorsFile.NAME);
-        if (!Files.exists(file)) {
-            writeFirstOperator(deriveSecret("wex-first-operator"));
-        }
-        return OperatorsFile.read(file);
+    void addDerivedOperator() {
+        writeFirstOperator(deriveSecret("wex-first-operator"));
     }
 
     public List<NodeConfig> getNodes() {

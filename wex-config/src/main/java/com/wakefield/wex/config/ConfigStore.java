@@ -40,14 +40,27 @@ public final class ConfigStore {
 
     /** Reads and validates every file, or throws an {@link InputException}. */
     public ConfigVersion loadVersion() {
-        return callLocked(() -> readVersion(opener.get()));
+        // Parsing under the lock would make a host's nodes take turns. So parse, and repeat if the files have changed.
+        while (true) {
+            ConfigFiles files = readFiles();
+            try {
+                ConfigVersion version = readVersion(opener.get());
+                if (readFiles().equals(files)) {
+                    return version;
+                }
+            } catch (InputException e) {
+                if (readFiles().equals(files)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /**
      * Validates and stores {@code files} unless the directory has their revision or a higher one. Returns its content.
      */
     public ConfigVersion installFiles(ConfigFiles files) {
-        return callLocked(() -> {
+        callLocked(() -> {
             ConfigFiles oldFiles = ConfigFiles.read(path);
             if (files.revision() > oldFiles.revision()) {
                 ConfigVersion draft = readVersion(writeDraft(files));
@@ -55,8 +68,9 @@ public final class ConfigStore {
                 renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
                 finishInstallation();
             }
-            return readVersion(opener.get());
+            return oldFiles;
         });
+        return loadVersion();
     }
 
     /**
@@ -75,8 +89,17 @@ public final class ConfigStore {
         });
     }
 
+    private ConfigFiles readFiles() {
+        return callLocked(() -> {
+            if (!Files.exists(path.resolve(OperatorsFile.NAME))) {
+                opener.get().addDerivedOperator();
+            }
+            return ConfigFiles.read(path);
+        });
+    }
+
     private static ConfigVersion readVersion(ClusterDirectory directory) {
-        List<Credentials> operators = directory.loadOperators();
+        List<Credentials> operators = OperatorsFile.read(directory.path().resolve(OperatorsFile.NAME));
         return new ConfigVersion(ConfigFiles.read(directory.path()), directory, directory.loadNodeConfig(), operators);
     }
 

@@ -27,9 +27,9 @@ final class AdminService implements AutoCloseable {
 
     private record Attachment(Executor executor, Consumer<ConfigVersion> listener) {}
 
-    AdminService(ConfigStore store, NodeConfig node) {
+    AdminService(ConfigStore store, ConfigVersion storedVersion, NodeConfig node) {
         server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
-        new ConfigService(loop, server, store, node, this::applyVersion);
+        new ConfigService(loop, server, store, storedVersion, node, this::applyVersion);
         new Thread(this::runLoop, "admin").start();
     }
 

@@ -87,7 +87,7 @@ public final class NodeServer {
         PidFile dataLock =
                 PidFile.acquire(dataDirectory.resolve(DataRollover.LOCK_FILE_NAME), "data directory " + dataDirectory);
         DataRollover.prepareDataDirectory(directory, startedNode);
-        AdminService admin = new AdminService(store, startedNode);
+        AdminService admin = new AdminService(store, version, startedNode);
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
         while (!stopRequest.isDone()) {
             version = admin.getVersion();

@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.server.console.Console;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,7 +70,8 @@ final class StartCommand implements Callable<Integer> {
         if (!ClusterDirectory.exists(directoryOption.getPath())) {
             return clusterOptions.createLocalCluster(directoryOption.getPath(), ClusterSettings.DEFAULTS);
         }
-        ClusterDirectory directory = directoryOption.openDirectory();
+        ClusterDirectory directory =
+                new ConfigStore(directoryOption.getPath()).loadVersion().directory();
         clusterOptions.requireConsistentWith(directory);
         return directory;
     }

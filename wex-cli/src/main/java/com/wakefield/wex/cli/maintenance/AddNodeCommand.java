@@ -6,6 +6,7 @@ import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -102,9 +103,7 @@ public final class AddNodeCommand extends TopologyCommand {
     }
 
     private Map<Service, Integer> assignPorts(NodeKind kind, List<NodeConfig> nodes) {
-        int highestPort =
-                nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
-        int port = basePort == null ? highestPort + 1 : basePort;
+        int port = basePort == null ? NodePlanner.findHighestPort(nodes) + 1 : basePort;
         Map<Service, Integer> ports = new EnumMap<>(Service.class);
         for (Service service : kind.getServices()) {
             ports.put(service, port++);

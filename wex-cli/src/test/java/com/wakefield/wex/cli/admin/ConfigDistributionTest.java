@@ -187,10 +187,12 @@ class ConfigDistributionTest {
 
         TestHost(Path path, NodeConfig node) {
             AdminServer server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
+            ConfigStore store = new ConfigStore(path);
             new ConfigService(
                     loop,
                     server,
-                    new ConfigStore(path),
+                    store,
+                    store.loadVersion(),
                     node,
                     version -> CompletableFuture.completedFuture(versions.add(version)));
             run = CompletableFuture.runAsync(() -> loop.runUntil(() -> stopped, 0), task -> new Thread(task).start());
