@@ -9,8 +9,8 @@ public interface ManagedNode extends Node {
     default void registerOperations(OperationRegistry registry) {}
 
     /**
-     * Applies changed accounts, listings, members or nodes. {@code config} is validated and stored, and may skip
-     * revisions. It has the trading day and the partition count that the node was created with.
+     * Applies changed accounts, listings, members or nodes. {@code config} is validated and stored, and may skip or
+     * repeat revisions. It has the trading day and the partition count that the node was created with.
      */
     default void onConfigChange(ClusterConfig config) {}
 }

@@ -19,7 +19,7 @@ public record NodeCounts(
         int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier, int fixShards) {
     public static final int REPLICAS_PER_PARTITION = 3;
 
-    private static final int MAX_COUNT = 10_000;
+    static final int MAX_COUNT = 10_000;
 
     /** What the network of a small machine carries at an interval of 250 ms, with room for a failed sibling's share. */
     private static final int SUBSCRIBERS_PER_RELAY = 5_000;

@@ -65,35 +65,45 @@ public final class NodePlanner {
             }
         }
         planner.addPartitionNodes(NodeKind.PUBLISHER, counts.partitions(), 0, counts.publishersPerPartition());
-        for (int shard = 0; shard < counts.fixShards(); shard++) {
-            for (int index = 0; index < NodeCounts.REPLICAS_PER_PARTITION; index++) {
-                planner.addNode("fix-gateway-" + shard + "-" + index, NodeKind.FIX_GATEWAY, NodeConfig.NO_PARTITION, 0);
-            }
-        }
+        planner.addFixShards(0, counts.fixShards());
         return planner.sortNodes();
     }
 
     /**
      * Returns {@code nodes} without the partitions from {@code partitionCount} up, or with more partitions on the least
-     * used of {@code hosts}. The other nodes keep their addresses.
+     * used of {@code hosts}. Likewise for FIX shards. The other nodes keep their addresses.
      */
     public static List<NodeConfig> resizeCluster(
-            List<NodeConfig> nodes, int partitionCount, List<String> hosts, int basePort) {
+            List<NodeConfig> nodes, int partitionCount, int fixShardCount, List<String> hosts, int basePort) {
         NodeCounts.requireRange("partitions", partitionCount, 1, MarketRules.MAX_PARTITION_COUNT);
+        NodeCounts.requireRange("FIX shards", fixShardCount, 0, NodeCounts.MAX_COUNT);
         NodeCounts counts = NodeCounts.of(nodes);
         NodePlanner planner = new NodePlanner(hosts, basePort);
         nodes.stream().filter(node -> node.partition() < partitionCount).forEach(planner.nodes::add);
+        nodes.stream()
+                .filter(node -> node.kind() == NodeKind.FIX_GATEWAY)
+                .skip((long) fixShardCount * NodeCounts.REPLICAS_PER_PARTITION)
+                .forEach(planner.nodes::remove);
         for (Host host : planner.hosts) {
             planner.nodes.stream().filter(node -> node.host().equals(host.name)).forEach(host.nodes::add);
         }
         planner.firstNewPartition = counts.partitions();
         planner.addPartitionNodes(NodeKind.REPLICA, partitionCount, 0, NodeCounts.REPLICAS_PER_PARTITION);
         planner.addPartitionNodes(NodeKind.PUBLISHER, partitionCount, 0, counts.publishersPerPartition());
+        planner.addFixShards(counts.fixShards(), fixShardCount);
         return planner.sortNodes();
     }
 
     public static int findHighestPort(List<NodeConfig> nodes) {
         return nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
+    }
+
+    private void addFixShards(int firstShard, int shardCount) {
+        for (int shard = firstShard; shard < shardCount; shard++) {
+            for (int index = 0; index < NodeCounts.REPLICAS_PER_PARTITION; index++) {
+                addNode("fix-gateway-" + shard + "-" + index, NodeKind.FIX_GATEWAY, NodeConfig.NO_PARTITION, 0);
+            }
+        }
     }
 
     private List<NodeConfig> sortNodes() {

@@ -30,6 +30,22 @@ class NodePlannerTest {
     }
 
     @Test
+    void shouldKeepExistingNodesAndSeparateNewReplicasWhenResizing() {
+        List<String> hosts = List.of("a", "b", "c", "d");
+        List<NodeConfig> small = NodePlanner.planNodes(new NodeCounts(1, 2, 2, List.of(2), 1), hosts, 7000);
+
+        List<NodeConfig> large = NodePlanner.resizeCluster(small, 3, 2, hosts, 8000);
+
+        assertThat(NodeCounts.of(large)).isEqualTo(new NodeCounts(3, 2, 2, List.of(2), 2));
+        assertThat(large)
+                .containsAll(small)
+                .filteredOn(node -> node.kind() == NodeKind.REPLICA)
+                .map(node -> node.partition() + node.host())
+                .doesNotHaveDuplicates();
+        assertThat(NodePlanner.resizeCluster(large, 1, 1, hosts, 9000)).isEqualTo(small);
+    }
+
+    @Test
     void shouldGiveOrderPathNodesTheirOwnHostsWhenThereAreEnough() {
         List<NodeConfig> nodes = planNodes(15);
 

@@ -22,14 +22,23 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Journals a primary's reference data and its operators' commands, and answers the {@link MarketOperations}. */
 final class CommandService {
-    private static final long COMPLETION_POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+    private static final Logger LOG = LoggerFactory.getLogger(CommandService.class);
+
+    /** Bounds how long the comparison with the reference data delays orders. */
+    private static final int ITEMS_PER_STEP = 32;
+
+    private static final long STEP_INTERVAL_NS = MILLISECONDS.toNanos(1);
     private static final long START_OF_DAY_COMMAND_ID = 1;
 
     private final Replica<PartitionState> replica;
@@ -38,11 +47,17 @@ final class CommandService {
     private final int partition;
     private final List<MarketCommand> startOfDayCommands;
     private final Worker worker;
-    private final Timer completionTimer;
+    private final Timer stepTimer;
     private ReferenceData referenceData;
     private @Nullable PendingCommand pendingCommand;
 
-    private record PendingCommand(long commandId, long epoch, CompletableFuture<Empty> reply) {}
+    /** {@code items} and then {@code inputs} remain to be journaled. */
+    private record PendingCommand(
+            long commandId,
+            long epoch,
+            Iterator<ReferenceData.Item> items,
+            Iterator<DirectBuffer> inputs,
+            CompletableFuture<Empty> reply) {}
 
     CommandService(
             EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, ClusterConfig config, int partition) {
@@ -52,8 +67,11 @@ final class CommandService {
         this.partition = partition;
         this.startOfDayCommands = config.startOfDayCommands();
         this.worker = loop.createWorker("reference-data");
-        this.completionTimer = loop.createTimer(this::completePendingCommand);
+        this.stepTimer = loop.createTimer(this::continuePendingCommand);
         this.referenceData = ReferenceData.extract(config, partition);
+        // Loads the encoders' classes, which would otherwise pause the matcher at the first command.
+        encodeInputs(
+                "", new Command(0, tradingDay, "", 0, List.of(MarketCommand.forMarket(MarketCommand.Action.HALT))));
     }
 
     void registerOperations(OperationRegistry registry) {
@@ -75,7 +93,22 @@ final class CommandService {
     void journalStartOfDay() {
         MatchingEngine engine = replica.getStateMachine().getEngine();
         // Rules that the journal has are kept: an operator's command may be newer than this node's files.
-        referenceData.emitInputs(engine, false, sequencer::appendOwnInput);
+        int differenceCount = 0;
+        for (ReferenceData.Item item : referenceData.items()) {
+            if (item.isEqualIn(engine)) {
+                continue;
+            }
+            if (item.isMissingIn(engine)) {
+                sequencer.appendOwnInput(item.input());
+            } else {
+                differenceCount++;
+            }
+        }
+        if (differenceCount > 0) {
+            LOG.warn(
+                    "{} journaled collars or limits differ from the files; 'wex admin publish-config' applies the files",
+                    differenceCount);
+        }
         if (!startOfDayCommands.isEmpty() && !engine.hasCommand(START_OF_DAY_COMMAND_ID)) {
             startOfDayCommands.forEach(command -> sequencer.appendOwnInput(command.encodeInput()));
             sequencer.appendOwnInput(ControlInputs.encodeAudit(START_OF_DAY_COMMAND_ID, "", StartOfDayFile.NAME));
@@ -88,15 +121,15 @@ final class CommandService {
             return CompletableFuture.completedFuture(new Empty());
         }
         requireExecutable(command);
-        List<DirectBuffer> inputs = encodeInputs(operator, command);
-        if (command.configRevision() != 0) {
-            referenceData.emitInputs(engine, true, sequencer::appendOwnInput);
-        }
-        for (DirectBuffer input : inputs) {
-            sequencer.appendOwnInput(input);
-        }
-        pendingCommand = new PendingCommand(command.commandId(), replica.getServingEpoch(), new CompletableFuture<>());
-        completionTimer.schedule(COMPLETION_POLL_INTERVAL_NS);
+        pendingCommand = new PendingCommand(
+                command.commandId(),
+                replica.getServingEpoch(),
+                command.configRevision() == 0
+                        ? Collections.emptyIterator()
+                        : referenceData.items().iterator(),
+                encodeInputs(operator, command).iterator(),
+                new CompletableFuture<>());
+        stepTimer.schedule(0);
         return pendingCommand.reply;
     }
 
@@ -129,17 +162,31 @@ final class CommandService {
         return inputs;
     }
 
-    private void completePendingCommand() {
+    private void continuePendingCommand() {
         PendingCommand command = requireNonNull(pendingCommand);
         if (!replica.canAppend(command.epoch)) {
             command.reply.completeExceptionally(new OperationException("no longer the primary"));
+            pendingCommand = null;
         } else if (replica.getStateMachine().getEngine().hasCommand(command.commandId)) {
             command.reply.complete(new Empty());
+            pendingCommand = null;
         } else {
-            completionTimer.schedule(COMPLETION_POLL_INTERVAL_NS);
-            return;
+            journalNextInputs(command);
+            stepTimer.schedule(STEP_INTERVAL_NS);
         }
-        pendingCommand = null;
+    }
+
+    private void journalNextInputs(PendingCommand command) {
+        MatchingEngine engine = replica.getStateMachine().getEngine();
+        for (int count = 0; count < ITEMS_PER_STEP && command.items.hasNext(); count++) {
+            ReferenceData.Item item = command.items.next();
+            if (!item.isEqualIn(engine)) {
+                sequencer.appendOwnInput(item.input());
+            }
+        }
+        while (!command.items.hasNext() && command.inputs.hasNext()) {
+            sequencer.appendOwnInput(command.inputs.next());
+        }
     }
 
     private PartitionStatus readStatus() {

@@ -170,7 +170,8 @@ public final class NodeServer {
         version = newVersion;
         hasDayEnded =
                 newVersion.config().tradingDay() != tradingDay || findOwnNode().isEmpty();
-        if (!hasDayEnded && newVersion.getRevision() != oldVersion.getRevision()) {
+        // The first call changes nothing, but links this code before trading, when that would take milliseconds.
+        if (!hasDayEnded) {
             redirectMovedNodes(loop.getRedirects(), oldVersion.config(), newVersion.config());
             node.onConfigChange(newVersion.config());
         }

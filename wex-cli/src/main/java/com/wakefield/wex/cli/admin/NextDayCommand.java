@@ -24,6 +24,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,15 +49,21 @@ final class NextDayCommand extends TopologyCommand {
     private @Nullable Integer partitionCount;
 
     @Option(
+            names = "--fix-shards",
+            paramLabel = "N",
+            description = "The new number of FIX shards (default: unchanged).")
+    private @Nullable Integer fixShardCount;
+
+    @Option(
             names = "--hosts",
             paramLabel = "FILE",
-            description = "The hosts for added partitions, one a line (default: the hosts that have replicas).")
+            description = "The hosts for added nodes, one a line (default: the hosts that have replicas).")
     private @Nullable Path hostsFile;
 
     @Option(
             names = "--base-port",
             paramLabel = "P",
-            description = "The first port for added partitions (default: the one after the cluster's highest).")
+            description = "The first port for added nodes (default: the one after the cluster's highest).")
     private @Nullable Integer basePort;
 
     @Override
@@ -65,9 +72,11 @@ final class NextDayCommand extends TopologyCommand {
         ClusterConfig config = client.getConfig();
         if (tradingDay > config.tradingDay()) {
             publishDay(client, tradingDay);
-        } else if (tradingDay < config.tradingDay() || getPartitionCount(config) != config.getPartitionCount()) {
-            throw new IllegalArgumentException("trading day " + config.tradingDay() + " has already started, with "
-                    + config.getPartitionCount() + " partitions; DAY must be later");
+        } else if (tradingDay < config.tradingDay()
+                || !Set.copyOf(planNodes(config)).equals(Set.copyOf(config.nodes()))) {
+            throw new IllegalArgumentException(
+                    "trading day " + config.tradingDay() + " has already started, with " + config.getPartitionCount()
+                            + " partitions and " + config.getFixShardCount() + " FIX shards; DAY must be later");
         }
         waitForNodes(client);
         journalCommands(client, List.of());
@@ -117,7 +126,12 @@ final class NextDayCommand extends TopologyCommand {
                         .toList()
                 : HostsFile.read(hostsFile);
         int firstPort = requireNonNullElse(basePort, NodePlanner.findHighestPort(config.nodes()) + 1);
-        return NodePlanner.resizeCluster(config.nodes(), getPartitionCount(config), hosts, firstPort);
+        return NodePlanner.resizeCluster(
+                config.nodes(),
+                getPartitionCount(config),
+                requireNonNullElse(fixShardCount, config.getFixShardCount()),
+                hosts,
+                firstPort);
     }
 
     private int getPartitionCount(ClusterConfig config) {
