@@ -144,3 +144,60 @@ took 1.14 ns an iteration against 0.99 ns, so it does not.
 `benchmarks/matcher -f 1 -wi 2 -w 1 -i 3 -r 1 -p inputsPerEntry=32 -p seed=11`, at load average 12, gave 135 ns against exchange-core's 131
 (0.97x) for 1,000 orders, 572 against 1,118 (1.96x) for one book of 2 million, and 367 against 2,618 (7.1x) for 2,000 books. Three iterations
 give wide intervals. Alternating on one thread, the small book's medians for three seeds were 138 against 186, 150 against 210, 150 against 178 ns.
+
+## Third pass: the small book
+
+At load average 15 to 40, JMH gave the same code anything from 1.0x to 1.7x, because load slows exchange-core more. So the variants
+alternate on one thread every 16,384 commands, and a gain is the median ratio of neighboring batches. Identical code differs by up to 4%.
+
+No single cost dominates. Removing one at a time (two runs): no report stores 9%, 6%; 4 sessions instead of 600, 19%, 10%; no replaces or
+IOCs 10%, 9%; also a predictable order of actions 13%, 12%; 150 orders instead of 1,000, 15%, 9%. Decoding alone takes 7 to 15 ns. By its
+disassembly, an enter that rests is about 450 instructions.
+
+| Change | Own gain | Outcome |
+|---|---|---|
+| Decode at a constant stride, with one bounds check per run of frames | 4%, 6% | kept |
+| The page table in native memory, without a bounds check | -2%, 5%; 1 to 9 ns off the fastest batches in four runs of five | kept |
+| Sessions' list headers share cache lines when there are under 8 symbols | 3%, 7%, 6% | kept; it gains nothing in a full partition |
+| At least 16,384 buckets | -2%, -8% | the table leaves the first-level cache |
+| Touch sessions and their lists before the batch | -2%, 0% | |
+| Resolve sessions before the batch; a smaller session object | each within 2% | |
+| Test for crossing before calling the matching loop | 3%, -2%, -4% | |
+| One index search per cancel instead of two | -3%, 4%, 1% | |
+| Fewer, wider report stores | 0%, 4%, 5% | within noise, and hard-codes the layout |
+| No page table | -5%, 5%, 10% | needs a contiguous reservation |
+| Load the whole entry before decoding | 0%, 0%, 6%, 9% | a replica has just written or received its entry, so it should help only the benchmark |
+| Separate, flattened code for a resting enter and a whole cancel | 9%, 11%, 8%, 7% | a second copy of the rules, and still 1.28x in the quietest run |
+
+Against exchange-core in four such runs: 1.28, 1.09, 1.14, 1.24 before, and 1.39, 1.15, 1.21, 1.37 now, protections included. JMH
+(`-f 1 -wi 2 -w 1 -i 3 -r 1 -p inputsPerEntry=32`, seeds 31 to 33, old and new alternately), as wex / exchange-core in ns:
+
+| Books | Before | After |
+|---|---|---|
+| 1, with 1,000 orders | 147 / 212, 140 / 147, 145 / 146 | 109 / 136, 131 / 206, 157 / 190 |
+| 2,000, with 2 million | 481 / 2,556, 449 / 2,293, 353 / 2,445 | 335 / 2,502, 358 / 2,480, 497 / 2,704 |
+
+Seeds 21 to 23, beside a simulator run, gave the small book 1.69, 1.01, 1.49 before and 0.94, 1.05, 1.48 after.
+**The small book still misses 1.5x**; expect about 1.15x on an idle machine. The wrong guess was that mispredictions or a few long
+dependency chains were to blame. The matcher does more per command than exchange-core's bare book: deduplication, validation, a second list and a 108-byte report.
+
+## Long sweeps
+
+Sweeps of 5,000 levels in a book of a million sparse levels, variants alternating, three runs. The start was 2.3, 3.3 and 3.6 ms for an IOC,
+and 4.5, 6.1 and 5.7 ms for a fill-or-kill.
+
+| Change | Own gain, IOC | Own gain, fill-or-kill |
+|---|---|---|
+| Two trie descents per trade instead of four | 16%, 14%, 14% | 4%, 6%, 4% |
+| Load child nodes together, and prefetch the fill-or-kill's walk | 3%, 7%, 11% | 66%, 54%, 48% |
+| Rejected: also prefetch each bucket's first order | -2%, -4%, -3% | 1%, 5%, 5% |
+| Rejected: 96 levels a batch instead of 32, which triples the waste of a short sweep | 7%, 5%, 4% | -1%, -2%, 2% |
+
+That leaves 1.9, 2.7 and 2.8 ms, and 2.5, 3.8 and 3.8 ms. About 60% is prefetching some seven cold lines per level.
+**An order with more than about 2,000 cold fills still holds its partition for over 1 ms.** No design that bounds it was clean:
+
+- *Continue the sweep in later inputs.* The symbol's other requests must wait meanwhile, cancels included, or price-time priority breaks.
+  If only they wait, a session's requests take effect out of order, and `DUPLICATE` can precede the first outcome. If the whole session
+  waits, a hot symbol soon stops every session, which is today's pause. Snapshots and publishers would also hold half-swept books.
+- *Cancel the remainder after N fills.* It is simple, but changes ordinary matching. Collars and size limits give operators that choice.
+- *Release filled orders in later inputs.* It saves three of the seven lines, and bounds nothing.

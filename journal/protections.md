@@ -18,7 +18,7 @@ that use none. The alternatives below were rejected by reasoning and not built.
 A rate refusal is `REJECTED` only where `BUSY` would be true. A resent order over the rate gets `UNAVAILABLE`.
 
 A new primary journals only the rules that the journal lacks. Journaling differences would let a replica with an old file undo a
-command. So an edit of the files takes effect on the next day.
+command. So an edit of the files needs `wex admin publish-config`, and a primary warns of differences.
 
 A change of status takes a `symbolSequence`. Otherwise two different published books would have the same number.
 
