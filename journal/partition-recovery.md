@@ -17,6 +17,9 @@ A counter becomes `recovery * 10^11 + ordinal`. The ordinal keeps counting, so t
 gateway sends a second `StreamOpened` before the notice, which the existing client library already takes as a new position, so the
 library did not change. The epoch moves in the same way, which tells gateways and publishers of a recovery without a new message.
 
+The fuzzer then showed that one peer message with a huge epoch looked like a recovery and restarted the publishers. A replica now takes
+an epoch of a new range only while it is itself recovering.
+
 ITCH sequence numbers cannot jump, so the session gets a new name.
 
 ## Open orders

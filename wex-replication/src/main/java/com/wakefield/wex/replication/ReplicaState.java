@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
@@ -70,6 +72,11 @@ final class ReplicaState implements AutoCloseable {
      */
     void adoptEpoch(long seenEpoch) {
         if (seenEpoch > epoch) {
+            // Consumers discard their state at the epoch of an operator's recovery, which restarts all three replicas.
+            if (!isRecovering() && Recoveries.getRecoveryNumber(seenEpoch) > Recoveries.getRecoveryNumber(epoch)) {
+                throw new ProtocolException(
+                        "epoch " + seenEpoch + " is from a recovery, but this replica has not restarted");
+            }
             epoch = seenEpoch;
             store();
             onEpochChange.run();

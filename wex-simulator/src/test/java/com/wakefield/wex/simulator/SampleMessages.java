@@ -1,6 +1,5 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.transport.Connection;
 import static com.wakefield.wex.simulator.SimulatedCluster.TRADING_DAY;
 import static com.wakefield.wex.testsupport.Frames.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
