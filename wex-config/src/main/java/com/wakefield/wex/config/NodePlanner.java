@@ -21,12 +21,11 @@ public final class NodePlanner {
     private int firstNewPartition;
 
     private record Host(String name, List<NodeConfig> nodes) {
-        /** Counts the nodes of the same partition or shard as the new node {@code nodeName}. */
-        long countPeers(NodeKind kind, String nodeName) {
+        /** Counts the nodes of the same partition, shard or tier as the new node {@code nodeName}, or the gateways. */
+        long countPeers(String nodeName) {
             String groupPrefix = nodeName.substring(0, nodeName.lastIndexOf('-') + 1);
             return nodes.stream()
-                    .filter(node -> (kind.hasPartition() || kind.isReplicated())
-                            && node.name().startsWith(groupPrefix))
+                    .filter(node -> node.name().startsWith(groupPrefix))
                     .count();
         }
     }
@@ -41,8 +40,8 @@ public final class NodePlanner {
     /**
      * Spreads nodes over {@code hosts}, with consecutive ports from {@code basePort}. Given three hosts, no two
      * replicas of a partition share one. Given more hosts than replicas and gateways, each of those has its own, unless
-     * a publisher or FIX gateway would otherwise share a host with its standby. The relays of the last tier are the
-     * next to get their own, and the other nodes share the rest.
+     * another node would otherwise share a host with its standby. The relays of the last tier are the next to get their
+     * own, and the other nodes share the rest.
      *
      * <p>The first hosts get the initial primaries and the gateways: unlike a slow backup, a slow one of these delays
      * orders.
@@ -142,11 +141,15 @@ public final class NodePlanner {
             }
             ports.put(service, nextPort++);
         }
+        // The first two relays of a tier provide its redundancy. Further ones must not move onto the order path's
+        // hosts.
+        boolean needsOtherHost = kind != NodeKind.RELAY || name.endsWith("-1");
         Host host = Collections.min(
                 hosts,
-                comparingLong((Host candidate) -> candidate.countPeers(kind, name))
+                comparingLong((Host candidate) -> needsOtherHost ? candidate.countPeers(name) : 0)
                         .thenComparing(candidate -> !preferredHostNames.contains(candidate.name))
-                        .thenComparingInt(candidate -> candidate.nodes.size()));
+                        .thenComparingInt(candidate -> candidate.nodes.size())
+                        .thenComparingLong(candidate -> candidate.countPeers(name)));
         NodeConfig node = new NodeConfig(name, kind, host.name, ports, partition, tier, 1);
         host.nodes.add(node);
         nodes.add(node);

@@ -77,9 +77,9 @@ class NodePlannerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 14, 15, 21, 40})
-    void shouldSeparateThePublishersOfAPartition(int hostCount) {
+    void shouldSeparatePublishersAndRelaysFromTheirStandbys(int hostCount) {
         assertThat(planNodes(hostCount))
-                .filteredOn(node -> node.kind() == NodeKind.PUBLISHER)
+                .filteredOn(node -> node.kind() == NodeKind.PUBLISHER || node.tier() == 1)
                 .extracting(NodeConfig::partition, NodeConfig::host)
                 .doesNotHaveDuplicates();
     }

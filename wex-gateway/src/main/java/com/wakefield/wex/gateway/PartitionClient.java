@@ -59,7 +59,7 @@ final class PartitionClient {
     private long busyCount;
     private long creditShortSinceNs = Long.MAX_VALUE;
 
-    PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index) {
+    PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index, HedgeLimiter hedgeLimiter) {
         this.loop = loop;
         this.index = index;
         this.window = new InputWindow(loop.getStageLatencies());
@@ -70,8 +70,8 @@ final class PartitionClient {
                 .mapToObj(replicaIndex -> new ReplicaLink(loop, config, credentials, this, replicaIndex))
                 .toList();
         int gatewayIndex = config.getNodes(NodeKind.GATEWAY).indexOf(gateway);
-        this.sourceSelector =
-                new ReportSourceSelector(loop, config.settings().replyPolicy(), gatewayIndex, replicas, reportRouter);
+        this.sourceSelector = new ReportSourceSelector(
+                loop, config.settings().replyPolicy(), gatewayIndex, replicas, reportRouter, hedgeLimiter);
     }
 
     int getIndex() {

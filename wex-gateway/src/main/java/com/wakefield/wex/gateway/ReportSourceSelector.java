@@ -26,6 +26,11 @@ final class ReportSourceSelector {
 
     private static final long HEDGE_DURATION_NS = MILLISECONDS.toNanos(100);
 
+    /** A source that makes no progress for this many round trips has probably failed, so its hedge is not limited. */
+    private static final int STALL_ROUND_TRIP_COUNT = 16;
+
+    private final EventLoop loop;
+    private final HedgeLimiter hedgeLimiter;
     private final ReplyPolicy policy;
     private final List<ReplicaLink> replicas;
     private final ReportRouter router;
@@ -36,10 +41,18 @@ final class ReportSourceSelector {
     private long expectedSequence;
     private long checkedSequence;
     private int lagCheckCount;
+    private long lastProgressNs;
 
     /** Gateways with consecutive {@code gatewayIndex} values prefer different backups. */
     ReportSourceSelector(
-            EventLoop loop, ReplyPolicy policy, int gatewayIndex, List<ReplicaLink> replicas, ReportRouter router) {
+            EventLoop loop,
+            ReplyPolicy policy,
+            int gatewayIndex,
+            List<ReplicaLink> replicas,
+            ReportRouter router,
+            HedgeLimiter hedgeLimiter) {
+        this.loop = loop;
+        this.hedgeLimiter = hedgeLimiter;
         this.policy = policy;
         this.backupPreference = gatewayIndex;
         this.replicas = replicas;
@@ -63,6 +76,7 @@ final class ReportSourceSelector {
         if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isOnlySourceBehind(linkSequence)) {
             expectedSequence = linkSequence;
             lagCheckCount = 0;
+            lastProgressNs = loop.getNowNs();
             scheduleLagCheck();
         }
     }
@@ -76,12 +90,24 @@ final class ReportSourceSelector {
     private void startHedgeIfBehind() {
         if (!isOnlySourceBehind(expectedSequence)) {
             watchNewestAck();
-        } else if (lagCheckCount == MAX_LAG_CHECK_COUNT || isOnlySourceBehind(checkedSequence + 1)) {
+        } else if (decideHedge()) {
             hedgeTimer.schedule(HEDGE_DURATION_NS);
             select(epoch);
         } else {
             scheduleLagCheck();
         }
+    }
+
+    private boolean decideHedge() {
+        long nowNs = loop.getNowNs();
+        boolean stalled = isOnlySourceBehind(checkedSequence + 1);
+        lastProgressNs = stalled ? lastProgressNs : nowNs;
+        long roundTripNs = router.getSources().get(0).getConnection().getRoundTripNs();
+        if (nowNs - lastProgressNs > STALL_ROUND_TRIP_COUNT * roundTripNs) {
+            return true;
+        }
+        return (stalled || lagCheckCount >= MAX_LAG_CHECK_COUNT)
+                && hedgeLimiter.tryStartHedge(nowNs, HEDGE_DURATION_NS);
     }
 
     private void watchNewestAck() {

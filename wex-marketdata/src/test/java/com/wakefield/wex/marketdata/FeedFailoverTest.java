@@ -90,6 +90,22 @@ class FeedFailoverTest {
     }
 
     @Test
+    void shouldReturnToARestartedParentWithoutStaleBooks() {
+        startFeed(1);
+        feed.getProcess("relay-1-0").crash();
+        feed.tradeFor(600);
+        long expectedStaleCount = subscribers.get(0).staleCount;
+
+        feed.startNode("relay-1-0");
+        feed.tradeFor(2_500);
+        feed.getProcess("relay-1-1").crash();
+        feed.tradeFor(100);
+
+        waitUntilAllAreCurrent();
+        assertThat(subscribers.get(0).staleCount).isEqualTo(expectedStaleCount);
+    }
+
+    @Test
     void shouldLeaveARelayThatIsCutOffFromItsParents() {
         startFeed(1);
 

@@ -155,6 +155,11 @@ public final class Connection {
         return state == State.CLOSED;
     }
 
+    /** Returns the lowest measured round-trip time, or 0 on loopback, without pacing, and in the first second. */
+    public long getRoundTripNs() {
+        return probe.getRoundTripNs();
+    }
+
     /** Returns the monotonic time at which the last frame arrived. */
     public long getLastFrameNs() {
         return lastFrameNs;
@@ -199,7 +204,7 @@ public final class Connection {
             closeSocket(disconnect.reason(), frame.getPayloadText(disconnect));
         } else if (frame.getType() != HeartbeatDecoder.TEMPLATE_ID) {
             handler.onFrame(this, frame);
-        } else if (state == State.OPEN && options.allowsPacing()) {
+        } else if (state == State.OPEN && options.pacing() != Pacing.NONE) {
             probe.onHeartbeat(frame, loop.getNowNs());
             paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
         }
@@ -229,7 +234,7 @@ public final class Connection {
             output.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            loop.scheduleFlush(this, paced);
+            loop.scheduleFlush(this, paced ? options.pacing() : Pacing.NONE);
         }
         return output.claim(length);
     }

@@ -17,15 +17,16 @@ final class WritePacer {
     static final long MIN_PACED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
 
     private static final long ROUND_COST_NS = MICROSECONDS.toNanos(150);
-    private static final long WRITE_COST_NS = MICROSECONDS.toNanos(20);
 
     /** Lets a few rounds follow each other without a delay. */
     private static final long BURST_ALLOWANCE_NS = MICROSECONDS.toNanos(500);
 
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private long pendingCostNs;
     private long nextRoundNs = Long.MIN_VALUE;
 
-    void scheduleFlush(Connection connection) {
+    void scheduleFlush(Connection connection, Pacing pacing) {
+        pendingCostNs += pacing.getWriteCostNs();
         connection.addToFlushQueue(unflushedConnections);
     }
 
@@ -40,7 +41,8 @@ final class WritePacer {
             return 0;
         }
         int writeCount = unflushedConnections.size();
-        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + writeCount * WRITE_COST_NS;
+        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + pendingCostNs;
+        pendingCostNs = 0;
         Connection.flushAll(unflushedConnections);
         return writeCount;
     }

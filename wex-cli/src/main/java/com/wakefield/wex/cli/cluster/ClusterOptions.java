@@ -30,6 +30,10 @@ import picocli.CommandLine.Option;
 /** The options that describe a new cluster. */
 public final class ClusterOptions {
     private static final int DEFAULT_SESSION_COUNT = 600;
+
+    /** Keeps the traffic of a relay with five children within a small machine's network capacity. */
+    private static final int SMALL_MACHINE_FEED_INTERVAL_MS = 50;
+
     private static final ZoneId EXCHANGE_ZONE = ZoneId.of("America/New_York");
 
     @Option(names = "--partitions", paramLabel = "N", description = "Partitions, each with three replicas.")
@@ -108,6 +112,7 @@ public final class ClusterOptions {
                 throw new IllegalArgumentException("give only one of --relays and --subscribers");
             }
             relays = NodeCounts.computeRelaysPerTier(subscriberCount);
+            settings.putIfAbsent("feed_interval_ms", Integer.toString(SMALL_MACHINE_FEED_INTERVAL_MS));
         }
         NodeCounts counts = getCounts(NodeCounts.forHosts(hosts.size()));
         int firstPort = requireNonNullElse(basePort, LoopbackPorts.FIRST_PORT);

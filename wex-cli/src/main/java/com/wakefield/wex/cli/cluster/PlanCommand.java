@@ -30,7 +30,7 @@ final class PlanCommand implements Runnable {
     @Option(
             names = "--subscribers",
             paramLabel = "N",
-            description = "Chooses the relay tiers for N feed subscribers, instead of --relays.")
+            description = "Chooses --relays and feed_interval_ms for N feed subscribers on small machines.")
     private @Nullable Integer subscriberCount;
 
     @Mixin

@@ -72,6 +72,13 @@ public final class LoadOptions {
             description = "A profile uses the first N FIX sessions (default: 0).")
     int fixSessions;
 
+    @Option(
+            names = "--sessions-per-rank",
+            paramLabel = "N",
+            description =
+                    "Divide the rate of each Zipf rank among N sessions, as a member with N sessions would (default: 1).")
+    int sessionsPerRank = 1;
+
     @Option(names = "--drop-copies", paramLabel = "N", description = "Record the first N drop copies too (default: 0).")
     int dropCopies;
 
@@ -168,11 +175,12 @@ public final class LoadOptions {
         if (workload != null
                 && (sessions != null
                         || fixSessions != 0
+                        || sessionsPerRank != 1
                         || restingOrders != 0
                         || hotSymbolRate != 0
                         || floodRate != 0)) {
-            throw new IllegalArgumentException("--sessions, --fix-sessions, --resting-orders, --hot-symbol-rate and "
-                    + "--flood-rate apply only to a --profile");
+            throw new IllegalArgumentException("--sessions, --fix-sessions, --sessions-per-rank, --resting-orders, "
+                    + "--hot-symbol-rate and --flood-rate apply only to a --profile");
         }
         if (subscribers != 0 && subscriberGroups != null) {
             throw new IllegalArgumentException("give only one of --subscribers and --subscriber-groups");
@@ -192,6 +200,7 @@ public final class LoadOptions {
         requireRange("--seconds", seconds, 0.001, MAX_SECONDS);
         requireRange("--subscribers", subscribers, 0, 1_000_000);
         requireRange("--subscriber-shards", subscriberShards, 0, shard.count() - 1);
+        requireRange("--sessions-per-rank", sessionsPerRank, 1, 1_000);
         requireRange("--resting-orders", restingOrders, 0, 1_000_000_000);
         requireRange("--flood-rate", floodRate, 0, MAX_RATE);
         requireRange("--threads", threads, 1, 256);

@@ -8,6 +8,7 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.MarketRules;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +41,13 @@ final class ProfileTraffic implements Traffic {
         int floodingCount = options.floodRate > 0 ? 1 : 0;
         List<Account> accounts = rankAccounts(config, options, 1 + floodingCount);
         int regularCount = accounts.size() - floodingCount;
-        double harmonicSum = IntStream.rangeClosed(1, regularCount)
+        double[] weights = IntStream.range(0, regularCount)
+                .map(index -> 1 + index / options.sessionsPerRank)
                 .mapToDouble(rank -> 1.0 / rank)
-                .sum();
-        for (int rank = 1; rank <= regularCount; rank++) {
-            sessionRates.put(accounts.get(rank - 1), rate / harmonicSum / rank);
+                .toArray();
+        double totalWeight = Arrays.stream(weights).sum();
+        for (int index = 0; index < regularCount; index++) {
+            sessionRates.put(accounts.get(index), rate * weights[index] / totalWeight);
         }
         floodingAccount = floodingCount == 0 ? null : accounts.get(regularCount);
         if (floodingAccount != null) {

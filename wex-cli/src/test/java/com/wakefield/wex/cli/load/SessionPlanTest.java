@@ -67,6 +67,13 @@ class SessionPlanTest {
         assertThat(planShard("2/3" + options)).isEmpty();
     }
 
+    @Test
+    void shouldDivideARankAmongItsSessions() {
+        assertThat(planShard("1/1 --sessions=4 --sessions-per-rank=2"))
+                .extracting(SessionPlan::peakRate)
+                .containsExactlyInAnyOrder(500_000.0, 500_000.0, 250_000.0, 250_000.0);
+    }
+
     private List<SessionPlan> planShard(String shard) {
         LoadOptions options =
                 LoadOptions.parse(("--output=unused --profile=surge --rate=1500000 --shard=" + shard).split(" "));

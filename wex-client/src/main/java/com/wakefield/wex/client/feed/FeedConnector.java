@@ -59,7 +59,7 @@ public final class FeedConnector implements AutoCloseable {
         /** {@code connection} replaces the previous connection and has no subscriptions yet. */
         default void onActivate(Connection connection) {}
 
-        /** The connection has closed, has gone silent or has been replaced. */
+        /** The connection has closed, has gone silent, or has been replaced because it was not ready. */
         default void onInterrupt() {}
 
         /** The silent connection has input again. */
@@ -131,6 +131,14 @@ public final class FeedConnector implements AutoCloseable {
     public void setServers(List<Endpoint> servers) {
         this.servers = servers;
         nextServerIndex %= servers.size();
+    }
+
+    /** Moves from a ready server to the first of the list if that is ready too, which undoes a failover. */
+    public void returnToFirstServer() {
+        if (ready && candidate == null && !servers.get(0).equals(findServer())) {
+            nextServerIndex = 0;
+            startOrAbortAttempt();
+        }
     }
 
     void setReadEnabled(boolean enabled) {
@@ -299,7 +307,9 @@ public final class FeedConnector implements AutoCloseable {
             handler.onActivate(connection);
             if (previous != null) {
                 previous.connection.close();
-                handler.onInterrupt();
+                if (!ready) {
+                    handler.onInterrupt();
+                }
             }
             onStateChange();
         }

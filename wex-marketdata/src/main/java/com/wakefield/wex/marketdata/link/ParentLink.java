@@ -38,6 +38,9 @@ public final class ParentLink {
     public static final FailoverOptions FAILOVER =
             new FailoverOptions(MILLISECONDS.toNanos(250), MILLISECONDS.toNanos(100));
 
+    /** Without a return to the planned parent, children would collect at the parents that started first. */
+    private static final long REBALANCE_INTERVAL_NS = MILLISECONDS.toNanos(2_000);
+
     private static final Logger LOG = LoggerFactory.getLogger(ParentLink.class);
 
     private final EventLoop loop;
@@ -75,6 +78,7 @@ public final class ParentLink {
                 cluster.tradingDay(),
                 FAILOVER,
                 new ConnectorHandler());
+        loop.createTimer(connector::returnToFirstServer).scheduleRepeating(REBALANCE_INTERVAL_NS);
     }
 
     /** Returns whether the link has a responsive parent, which has all of its own upstream. */
