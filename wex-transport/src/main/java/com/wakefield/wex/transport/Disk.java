@@ -30,4 +30,7 @@ public interface Disk {
 
     /** Makes earlier creations, renames and deletions survive a power loss. */
     void syncDirectory();
+
+    /** Advises that the file {@code name} will not be read soon, so it need not stay in memory. */
+    default void evictFromCache(String name) {}
 }

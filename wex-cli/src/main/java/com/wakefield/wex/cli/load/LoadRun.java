@@ -44,6 +44,7 @@ public final class LoadRun implements AutoCloseable {
     private final List<BackgroundTask> tasks = new ArrayList<>();
     private long startNs;
     private @Nullable SubscriberLoad subscribers;
+    private @Nullable HistoryEvictor historyEvictor;
     private @Nullable LoadSummary summary;
     private volatile boolean closed;
 
@@ -119,6 +120,7 @@ public final class LoadRun implements AutoCloseable {
         senders.logIn(sessions, statistics, options.output);
         senders.prepareSources(traffic);
         connectSubscribers();
+        historyEvictor = new HistoryEvictor(options.output);
         senders.pinThreads();
         // Empties the young generation, so that no collection has to copy the sessions during the run.
         System.gc();
@@ -147,7 +149,7 @@ public final class LoadRun implements AutoCloseable {
 
     /** Cleans up after a failed start, so that the same command can be repeated. */
     private void discardRun() throws IOException {
-        CloseHelper.quietCloseAll(senders, traffic, subscribers);
+        CloseHelper.quietCloseAll(senders, traffic, subscribers, historyEvictor);
         if (startNs == 0) {
             for (HistoryFile history : HistoryFile.findAll(options.output)) {
                 Files.delete(history.path());
@@ -168,6 +170,8 @@ public final class LoadRun implements AutoCloseable {
             }
             monitorUntil(() -> senders.hasFinishedReceiving() && hasFinishedSending());
             feed = feedLoad == null || closed ? null : feedLoad.finish();
+        } finally {
+            CloseHelper.close(historyEvictor);
         }
         if (!closed) {
             Measurements measurements = statistics.finish(getElapsedNs(), generator, feed);

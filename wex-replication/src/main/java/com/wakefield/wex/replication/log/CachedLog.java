@@ -93,6 +93,10 @@ public abstract class CachedLog implements AutoCloseable {
         cache.free();
     }
 
+    final void evictInBackground(String fileName) {
+        ioWorker.execute(() -> directory.getDisk().evictFromCache(fileName));
+    }
+
     final SegmentDirectory getDirectory() {
         return directory;
     }

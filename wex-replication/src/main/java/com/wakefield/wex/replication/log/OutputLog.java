@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Worker;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -16,11 +17,16 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private static final int MAX_WRITE_LENGTH = 1 << 20;
     private static final long MAX_WRITE_DELAY_NS = MILLISECONDS.toNanos(100);
 
+    private static final long EVICTION_INTERVAL_BYTES = 4 << 20;
+    private static final long MAX_EVICTION_INTERVAL_NS = MILLISECONDS.toNanos(500);
+
     private final RecordBuffer writeBuffer;
     private final int writeLength;
     private final int maxBacklog;
     private long submittedPosition;
     private long lastWriteNs;
+    private long evictionPosition;
+    private long evictionNs;
     private boolean writing;
 
     public OutputLog(Disk disk, LogSizes sizes, Worker ioWorker) {
@@ -61,6 +67,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
             lastWriteNs = nowNs;
             writing = true;
             storeInBackground(writeBuffer, length, () -> writing = false);
+            evictDuringSurge(nowNs);
         }
     }
 
@@ -68,5 +75,21 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     public void skipTo(long position) {
         resetEndPosition(position);
         submittedPosition = position;
+    }
+
+    /** At lower rates, compression deletes the raw files soon enough to keep the page cache from growing. */
+    private void evictDuringSurge(long nowNs) {
+        if (submittedPosition - evictionPosition < EVICTION_INTERVAL_BYTES) {
+            return;
+        }
+        if (nowNs - evictionNs < MAX_EVICTION_INTERVAL_NS) {
+            // An eviction only starts to write the dirty pages, so each range needs two.
+            Stream.of(Math.max(0, evictionPosition - 2 * EVICTION_INTERVAL_BYTES), submittedPosition)
+                    .map(getDirectory()::getRawName)
+                    .distinct()
+                    .forEach(this::evictInBackground);
+        }
+        evictionPosition = submittedPosition;
+        evictionNs = nowNs;
     }
 }

@@ -48,8 +48,18 @@ final class SegmentPreallocator {
         endPosition = newEndPosition;
         if (endPosition >= nextCheckPosition) {
             nextCheckPosition = Long.MAX_VALUE;
+            worker.execute(() -> evictSegmentsBefore(directory.getSegmentPosition(newEndPosition)));
             worker.execute(this::writeSpareFile, this::onSpareFileWritten);
         }
+    }
+
+    /** The spare file then reuses the pages of segments that wait for compression, and the page cache does not grow. */
+    private void evictSegmentsBefore(long limitPosition) {
+        directory
+                .listRawSegments()
+                .filter(position -> position < limitPosition)
+                .mapToObj(directory::getRawName)
+                .forEach(disk::evictFromCache);
     }
 
     private void writeSpareFile() {
@@ -57,6 +67,7 @@ final class SegmentPreallocator {
             disk.rename(RECYCLED_FILE_NAME, SPARE_FILE_NAME);
             // A power loss must not restore the file's earlier name once it is overwritten.
             disk.syncDirectory();
+            loadSpareFile();
         }
         ByteBuffer zeros = ZEROS.duplicate();
         try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
@@ -64,6 +75,16 @@ final class SegmentPreallocator {
                 file.write(zeros.position(0).limit(Math.min(zeros.capacity(), segmentLength - fileOffset)), fileOffset);
             }
             file.sync();
+        }
+    }
+
+    /** An append to a page that has been evicted would block the event loop on reading it. */
+    private void loadSpareFile() {
+        ByteBuffer chunk = ByteBuffer.allocate(ZEROS.capacity());
+        try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
+            for (int fileOffset = 0; fileOffset < file.getSize(); fileOffset += chunk.capacity()) {
+                file.read(chunk.clear(), fileOffset);
+            }
         }
     }
 

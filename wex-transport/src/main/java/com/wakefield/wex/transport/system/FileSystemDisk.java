@@ -12,15 +12,23 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A directory of the file system. */
 public final class FileSystemDisk implements Disk {
     private final Path directory;
+    private final Consumer<Path> cacheEvictor;
 
     /** Opens {@code directory}, and creates it if it does not exist. */
     public FileSystemDisk(Path directory) {
+        this(directory, path -> {});
+    }
+
+    /** Opens {@code directory} with an implementation of {@link #evictFromCache}, for which the JDK has no API. */
+    public FileSystemDisk(Path directory, Consumer<Path> cacheEvictor) {
         this.directory = directory;
+        this.cacheEvictor = cacheEvictor;
         try {
             // Before Java 20, createDirectories can refuse a symbolic link to a directory.
             if (!Files.isDirectory(directory)) {
@@ -98,6 +106,11 @@ public final class FileSystemDisk implements Disk {
         } catch (IOException e) {
             throw describeFailure("sync", directory, e);
         }
+    }
+
+    @Override
+    public void evictFromCache(String name) {
+        cacheEvictor.accept(directory.resolve(name));
     }
 
     @Override
