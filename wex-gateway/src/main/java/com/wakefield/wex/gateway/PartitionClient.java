@@ -156,14 +156,15 @@ final class PartitionClient {
                 .seenPosition(seenPosition);
     }
 
-    void onAck(ReplicaLink replica, LinkAckDecoder ack) {
+    void onAck(LinkAckDecoder ack) {
         window.acknowledge(ack.linkSequence(), loop.getNowNs());
         if (ack.appliedPosition() > seenPosition) {
             seenEpoch = ack.appliedEpoch();
             seenPosition = ack.appliedPosition();
         }
-        if (replica == primary) {
-            window.setCredit(ack.creditPerMs());
+        int creditPerMs = primary == null ? 0 : Math.min(primary.getCreditPerMs(), sourceSelector.getCreditPerMs());
+        if (creditPerMs > 0) {
+            window.setCredit(creditPerMs);
         }
         sourceSelector.onAck(ack.linkSequence());
         forwardHeldInputs();

@@ -36,6 +36,7 @@ final class ReplicaLink implements ConnectionHandler {
     private ReplicaRole role = ReplicaRole.RECOVERING;
     private long epoch;
     private long acknowledgedSequence;
+    private int creditPerMs;
     private boolean connected;
 
     ReplicaLink(EventLoop loop, ClusterConfig config, Credentials credentials, PartitionClient partition, int index) {
@@ -70,6 +71,11 @@ final class ReplicaLink implements ConnectionHandler {
         return acknowledgedSequence;
     }
 
+    /** Returns the credit of the last acknowledgement, or 0 before the first. */
+    int getCreditPerMs() {
+        return creditPerMs;
+    }
+
     @Override
     public void onOpen(Connection connection) {
         connected = true;
@@ -84,7 +90,8 @@ final class ReplicaLink implements ConnectionHandler {
                 partition.getReportRouter().onReport(this, frame, frame.decode(reportDecoder));
             case LinkAckDecoder.TEMPLATE_ID -> {
                 acknowledgedSequence = frame.decode(ackDecoder).linkSequence();
-                partition.onAck(this, ackDecoder);
+                creditPerMs = ackDecoder.creditPerMs();
+                partition.onAck(ackDecoder);
             }
             case SessionStatusDecoder.TEMPLATE_ID ->
                 partition.getReportRouter().onSessionStatus(this, frame.decode(sessionStatusDecoder));

@@ -71,6 +71,16 @@ final class ReportSourceSelector {
         router.setSources(candidates.stream().limit(sourceCount).toList());
     }
 
+    /** Returns the credit of the fastest source, whose queue is the one that members wait for. */
+    int getCreditPerMs() {
+        List<ReplicaLink> sources = router.getSources();
+        int creditPerMs = 0;
+        for (int index = 0; index < sources.size(); index++) {
+            creditPerMs = Math.max(creditPerMs, sources.get(index).getCreditPerMs());
+        }
+        return creditPerMs;
+    }
+
     /** Some replica has acknowledged the inputs up to {@code linkSequence}. */
     void onAck(long linkSequence) {
         if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isOnlySourceBehind(linkSequence)) {

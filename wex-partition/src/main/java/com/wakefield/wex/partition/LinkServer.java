@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the gateways and publishers that connect to a replica. A connection's first message says which it is. */
 final class LinkServer implements Acceptor {
-    /** The input rate that credit is sized for. Credit returns only as inputs are matched, so this bounds queueing. */
-    private static final int CAPACITY_PER_MS = 4_000;
 
     /** Publishers compare the replicas' saved positions, to notice a frozen or lagging source. */
     private static final long POSITION_INTERVAL_NS = MILLISECONDS.toNanos(50);
@@ -38,6 +36,7 @@ final class LinkServer implements Acceptor {
     private final Sequencer sequencer;
     private final ReportSubscriptions subscriptions;
     private final DisconnectMonitor disconnectMonitor;
+    private final CreditController credit = new CreditController();
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
     private final List<JournalStream> journalStreams = new ArrayList<>();
@@ -78,7 +77,8 @@ final class LinkServer implements Acceptor {
             return 0;
         }
         int workCount = 0;
-        int creditPerMs = Math.max(1, CAPACITY_PER_MS / Math.max(1, activeLinkCount));
+        credit.updateCredit(nowNs, replica.getSavedPosition(), replica.getAppliedPosition());
+        int creditPerMs = Math.max(1, credit.getCreditPerMs() / Math.max(1, activeLinkCount));
         activeLinkCount = 0;
         for (int index = 0; index < gatewayLinks.size(); index++) {
             GatewayLink link = gatewayLinks.get(index);

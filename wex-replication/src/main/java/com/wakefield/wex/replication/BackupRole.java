@@ -12,7 +12,6 @@ import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.RecordBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 final class BackupRole {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRole.class);
+
+    /** More than the inputs that gateways keep in flight during an overload. */
+    private static final int MAX_CURRENT_LAG_BYTES = 512 * 1024;
 
     private final ReplicaState state;
     private final PeerSet peerSet;
@@ -59,7 +61,7 @@ final class BackupRole {
     boolean isCurrent(long nowNs) {
         return reconciled
                 && requireNonNull(primary).isAlive(nowNs)
-                && primarySavedPosition - storage.getApplier().getPosition() <= RecordBuffer.BATCH_LENGTH;
+                && primarySavedPosition - storage.getApplier().getPosition() <= MAX_CURRENT_LAG_BYTES;
     }
 
     void stopFollowing() {
