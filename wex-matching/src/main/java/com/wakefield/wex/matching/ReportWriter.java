@@ -1,15 +1,14 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import org.agrona.UnsafeApi;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Numbers and encodes reports, and passes them to the listener in batches.
@@ -21,14 +20,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * bounds-checks its buffer for each one.
  */
 final class ReportWriter {
-    private static final int BATCH_CAPACITY = 64;
-    private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH;
+
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
-    private final byte[] frames = new byte[BATCH_CAPACITY * FRAME_LENGTH];
-    private final UnsafeBuffer buffer = new UnsafeBuffer(frames);
-    private final int[] sessionIds = new int[BATCH_CAPACITY];
-    private final ReportDecoder[] decoders = new ReportDecoder[BATCH_CAPACITY];
+    private final ReportBatch batch = new ReportBatch();
+    private final byte[] frames = batch.getFrames();
     private final ReportListener listener;
     private int reportCount;
     private int partition;
@@ -38,11 +34,6 @@ final class ReportWriter {
 
     ReportWriter(ReportListener listener) {
         this.listener = listener;
-        for (int index = 0; index < BATCH_CAPACITY; index++) {
-            int frameOffset = getBlockOffset(index) - Frame.HEADER_LENGTH;
-            Frame.encode(new ReportEncoder(), buffer, frameOffset, 0);
-            decoders[index] = new Frame().wrap(buffer, frameOffset).decode(new ReportDecoder());
-        }
     }
 
     void setPartition(int partition) {
@@ -65,10 +56,8 @@ final class ReportWriter {
 
     /** Passes the encoded reports to the listener. */
     void flush() {
-        listener.onBatchStart(frames, sessionIds, reportCount);
-        for (int index = 0; index < reportCount; index++) {
-            listener.onReport(decoders[index]);
-        }
+        batch.setSize(reportCount);
+        listener.onBatch(batch);
         reportCount = 0;
     }
 
@@ -126,10 +115,10 @@ final class ReportWriter {
 
     /** Encodes the fields of every report, clears those that few use, and returns the block's offset in the array. */
     private long startReport(ReportType type, Session session) {
-        if (reportCount == BATCH_CAPACITY) {
+        if (reportCount == ReportBatch.CAPACITY) {
             flush();
         }
-        sessionIds[reportCount] = session.id;
+
         long block = ARRAY_OFFSET + getBlockOffset(reportCount++);
         putByte(block + ReportEncoder.reportTypeEncodingOffset(), type.value());
         putByte(block + ReportEncoder.reasonEncodingOffset(), 0);
@@ -147,7 +136,7 @@ final class ReportWriter {
     }
 
     private static int getBlockOffset(int reportIndex) {
-        return reportIndex * FRAME_LENGTH + Frame.HEADER_LENGTH;
+        return reportIndex * ReportBatch.FRAME_LENGTH + Frame.HEADER_LENGTH;
     }
 
     private void encodeEvent(long block, long book, long order, int quantity, int price) {

@@ -91,7 +91,7 @@ final class CommandService {
      * Call this after {@link Sequencer#start}. Journals what the day needs before its first order, if it is missing.
      */
     void journalStartOfDay() {
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         // Rules that the journal has are kept: an operator's command may be newer than this node's files.
         int differenceCount = 0;
         for (ReferenceData.Item item : referenceData.items()) {
@@ -167,7 +167,7 @@ final class CommandService {
         if (!replica.canAppend(command.epoch)) {
             command.reply.completeExceptionally(new OperationException("no longer the primary"));
             pendingCommand = null;
-        } else if (replica.getStateMachine().getEngine().hasCommand(command.commandId)) {
+        } else if (replica.getDrainedStateMachine().getEngine().hasCommand(command.commandId)) {
             command.reply.complete(new Empty());
             pendingCommand = null;
         } else {
@@ -177,7 +177,7 @@ final class CommandService {
     }
 
     private void journalNextInputs(PendingCommand command) {
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         for (int count = 0; count < ITEMS_PER_STEP && command.items.hasNext(); count++) {
             ReferenceData.Item item = command.items.next();
             if (!item.isEqualIn(engine)) {
@@ -214,6 +214,6 @@ final class CommandService {
         if (!replica.canAppend(replica.getServingEpoch())) {
             throw new OperationException("not the primary");
         }
-        return replica.getStateMachine();
+        return replica.getDrainedStateMachine();
     }
 }

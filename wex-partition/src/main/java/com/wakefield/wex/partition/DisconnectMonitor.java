@@ -74,7 +74,7 @@ final class DisconnectMonitor {
         if (!replica.canAppend(replica.getServingEpoch())) {
             return;
         }
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         for (int session = engine.findNextCancelOnDisconnectSession(0);
                 session > 0;
                 session = engine.findNextCancelOnDisconnectSession(session)) {

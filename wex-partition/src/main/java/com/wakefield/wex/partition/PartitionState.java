@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
@@ -18,6 +19,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ final class PartitionState implements StateMachine {
         void onEntryEnd();
     }
 
-    private final MatchingEngine engine = new MatchingEngine(new ReportRecorder());
+    private final MatcherPipeline matcher;
     private final OpenBlocks openBlocks = new OpenBlocks();
     private final SessionTable<SessionReports> reportsBySession = new SessionTable<>(SessionReports::new);
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
@@ -51,8 +53,19 @@ final class PartitionState implements StateMachine {
     private @Nullable Listener listener;
     private long stateHash;
 
+    /** Creates a state that matches on {@code matcherExecutor}, or on the calling thread if that is null. */
+    PartitionState(@Nullable Executor matcherExecutor) {
+        matcher = new MatcherPipeline(new ReportRecorder(), matcherExecutor);
+    }
+
+    /** Requires an empty pipeline; see {@code Replica.getDrainedStateMachine}. */
     MatchingEngine getEngine() {
-        return engine;
+        return matcher.getEngine();
+    }
+
+    @Override
+    public MatcherPipeline getPipeline() {
+        return matcher;
     }
 
     AuditTrail getAuditTrail() {
@@ -83,7 +96,7 @@ final class PartitionState implements StateMachine {
         }
         output = entryOutput;
         entryCrc.reset();
-        engine.onEntry(entry, controlInputHandler);
+        matcher.applyEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
         if (listener != null) {
             listener.onEntryEnd();
@@ -112,7 +125,7 @@ final class PartitionState implements StateMachine {
         }
         openBlocks.writeTo(snapshot);
         auditTrail.writeTo(snapshot);
-        engine.writeSnapshot(snapshot);
+        getEngine().writeSnapshot(snapshot);
     }
 
     @Override
@@ -133,12 +146,12 @@ final class PartitionState implements StateMachine {
         if (hasAuditTrail) {
             auditTrail.readFrom(snapshot);
         }
-        engine.readSnapshot(snapshot);
+        getEngine().readSnapshot(snapshot);
     }
 
     @Override
     public void close() {
-        engine.close();
+        matcher.close();
     }
 
     private void onControlInput(long timestampNs, Frame input) {
@@ -157,16 +170,17 @@ final class PartitionState implements StateMachine {
         private long loadedSum;
 
         @Override
-        public void onBatchStart(byte[] frames, int[] sessions, int reportCount) {
-            entryCrc.update(frames, 0, reportCount * (Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH));
+        public void onBatch(ReportBatch batch) {
+            entryCrc.update(batch.getFrames(), 0, batch.getLength());
             long sum = 0;
-            for (int index = 0; index < reportCount; index++) {
-                sum += openBlocks.prefetchState(sessions[index]);
+            for (int index = 0; index < batch.size(); index++) {
+                sum += openBlocks.prefetchState(batch.getReport(index).session());
             }
-            for (int index = 0; index < reportCount; index++) {
-                sum += openBlocks.prefetchEnd(sessions[index]);
+            for (int index = 0; index < batch.size(); index++) {
+                sum += openBlocks.prefetchEnd(batch.getReport(index).session());
             }
             loadedSum += sum;
+            ReportListener.super.onBatch(batch);
         }
 
         @Override

@@ -19,6 +19,8 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a partition: it sequences gateways' inputs when primary, matches saved inputs, and serves the results.
@@ -31,19 +33,32 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private final CommandService commandService;
     private final LinkServer linkServer;
 
-    public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
-        this(loop, disk, config, node, LogSizes.DEFAULTS);
+    public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes) {
+        this(loop, disk, config, node, logSizes, null);
     }
 
-    public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes) {
+    /** Creates a replica that matches on {@code matcherExecutor}, which pays only if that has its own core. */
+    public ReplicaNode(
+            EventLoop loop,
+            Disk disk,
+            ClusterConfig config,
+            NodeConfig node,
+            LogSizes logSizes,
+            @Nullable Executor matcherExecutor) {
         this.config = config;
         this.partition = node.partition();
-        this.replica =
-                new Replica<>(loop, disk, createOptions(config, node, logSizes), PartitionState::new, new Listener());
+        this.replica = new Replica<>(
+                loop,
+                disk,
+                createOptions(config, node, logSizes),
+                () -> new PartitionState(matcherExecutor),
+                new Listener());
         this.sequencer = new Sequencer(replica, config, partition);
         this.commandService = new CommandService(loop, replica, sequencer, config, partition);
         this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
-        replica.getStateMachine().getEngine().reserveCapacity(config.settings().reservedOrders());
+        replica.getDrainedStateMachine()
+                .getEngine()
+                .reserveCapacity(config.settings().reservedOrders());
         loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
         loop.addAgent(this::doWork);
     }
@@ -56,7 +71,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
-        MarketStatus status = replica.getStateMachine().getEngine().getMarketStatus();
+        MarketStatus status = replica.getDrainedStateMachine().getEngine().getMarketStatus();
         sink.addGauge("market_status", "1 for the partition's market status.", 1, "status", EnumNames.format(status));
     }
 
@@ -92,7 +107,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     }
 
     private void checkJournalIdentity() {
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         if (engine.getTradingDay() != 0
                 && (engine.getTradingDay() != config.tradingDay() || engine.getPartition() != partition)) {
             throw new IllegalStateException("the journal belongs to partition " + engine.getPartition()

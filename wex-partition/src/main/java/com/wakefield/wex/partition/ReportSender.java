@@ -58,7 +58,7 @@ final class ReportSender {
     }
 
     void sendStatus(int session, boolean endsReplay) {
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         connection
                 .append(statusEncoder)
                 .session(session)
@@ -72,7 +72,7 @@ final class ReportSender {
 
     /** Sends one batch of reports from {@code nextReportSequence}, if there are any, and then the session's status. */
     void requestReplay(int session, long nextReportSequence) {
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         boolean isCurrent = nextReportSequence > engine.getLastReportSequence(session);
         // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
         sendStatus(session, isCurrent);
@@ -92,6 +92,8 @@ final class ReportSender {
             workCount++;
         }
         if (!skippedSessions.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
+            // Draining can skip further reports, so it must not start during the iteration.
+            replica.getDrainedStateMachine();
             skippedSessions.forEachInt(session -> sendStatus(session, false));
             skippedSessions.clear();
         }
@@ -101,7 +103,7 @@ final class ReportSender {
     private void startReplay(ReplayRequest request) {
         OutputLog log = replica.getOutputLog();
         BlockRange range =
-                replica.getStateMachine().getReports(request.session()).findBlocks(request.nextReportSequence());
+                replica.getDrainedStateMachine().getReports(request.session()).findBlocks(request.nextReportSequence());
         if (range.load(
                 position -> log.isCached(position) ? Optional.of(log.getCachedRecord(position)) : Optional.empty())) {
             finishReplay(request, range);
@@ -134,7 +136,7 @@ final class ReportSender {
             }
         };
         range.getBlocks().forEach(block -> block.decode(codec, sender));
-        SessionReports reports = replica.getStateMachine().getReports(request.session());
+        SessionReports reports = replica.getDrainedStateMachine().getReports(request.session());
         if (range.getEndIndex() == reports.getSealedBlockCount()) {
             replica.getStateMachine().copyOpenBlock(request.session()).decode(codec, sender);
         }

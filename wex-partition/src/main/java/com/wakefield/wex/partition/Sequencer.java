@@ -61,7 +61,7 @@ final class Sequencer {
         progressByLinkId.clear();
         openRun = null;
         continuePosition = 0;
-        MatchingEngine engine = replica.getStateMachine().getEngine();
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         if (engine.getTradingDay() == 0) {
             StartDayInputEncoder startDay = new StartDayInputEncoder();
             UnsafeBuffer input = Frame.allocate(startDay);
@@ -107,7 +107,7 @@ final class Sequencer {
         }
         closeRun();
         if (replica.getAppliedPosition() > continuePosition
-                && replica.getStateMachine().getEngine().hasUnfinishedMassCancel()) {
+                && replica.getStateMachine().getPipeline().hasUnfinishedMassCancel()) {
             for (int step = 0; step < MASS_CANCEL_STEPS_PER_ENTRY; step++) {
                 appendOwnInput(continueInput);
             }

@@ -8,9 +8,10 @@ public interface ReportListener {
     /** Handles one report. {@code report} is valid only during the call, and its frame header precedes it. */
     void onReport(ReportDecoder report);
 
-    /**
-     * Optionally announces the next {@code reportCount} reports, so that work on them can be batched. Their frames are
-     * consecutive from the start of {@code frames}, and {@code sessions} has the session of each.
-     */
-    default void onBatchStart(byte[] frames, int[] sessions, int reportCount) {}
+    /** Handles several reports. A listener overrides this to do its work on them together. */
+    default void onBatch(ReportBatch batch) {
+        for (int index = 0; index < batch.size(); index++) {
+            onReport(batch.getReport(index));
+        }
+    }
 }

@@ -8,12 +8,14 @@ import com.wakefield.wex.replication.log.OutputAppender;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies saved entries to the state machine, and remembers the state hash after each recent one. */
 final class Applier<S extends StateMachine> {
     private static final int HASH_HISTORY_LENGTH = 4096;
 
     private final S stateMachine;
+    private final @Nullable EntryPipeline pipeline;
     private final OutputAppender output;
     private final LogCursor cursor;
     private final LogRecord entry = new LogRecord();
@@ -25,6 +27,7 @@ final class Applier<S extends StateMachine> {
 
     Applier(EventLoop loop, Journal journal, OutputAppender output, S stateMachine, JournalEnd appliedEnd) {
         this.stateMachine = stateMachine;
+        this.pipeline = stateMachine.getPipeline();
         this.output = output;
         this.epoch = appliedEnd.lastEpoch();
         this.cursor = new LogCursor(loop, journal, appliedEnd.position(), this::applyEntries);
@@ -46,10 +49,30 @@ final class Applier<S extends StateMachine> {
         return epoch;
     }
 
-    /** Applies one batch of the entries up to {@code savedPosition} and returns its length. */
+    /**
+     * Applies one batch of the entries up to {@code savedPosition}. A positive result asks for another call at once.
+     */
     int applyUpTo(long savedPosition) {
+        int workCount = 0;
+        if (pipeline != null) {
+            for (LogRecord next = cursor.peekCached(savedPosition);
+                    next != null && pipeline.offerEntry(next);
+                    next = cursor.peekCached(savedPosition)) {
+                cursor.skipRecord(next);
+            }
+            workCount = (int) (cursor.getPosition() - position);
+            applyCompletedEntries(pipeline);
+        }
         // A small batch keeps the event loop responsive while it works off a backlog.
-        return cursor.poll(savedPosition, LogRecord.MAX_LENGTH);
+        return workCount > 0 ? workCount : cursor.poll(savedPosition, LogRecord.MAX_LENGTH);
+    }
+
+    /** Applies every entry in the state machine's pipeline. */
+    void drainPipeline() {
+        if (pipeline != null) {
+            pipeline.awaitCompletion();
+            applyCompletedEntries(pipeline);
+        }
     }
 
     /** Returns the state hash after the entry that ends at {@code endPosition}, if it is still remembered. */
@@ -65,11 +88,21 @@ final class Applier<S extends StateMachine> {
 
     private void applyEntries(DirectBuffer entries, int firstOffset, int length) {
         for (int offset = firstOffset; offset < firstOffset + length; offset += entry.getLength()) {
-            stateMachine.apply(entry.wrap(entries, offset), output);
-            epoch = entry.getEpoch();
-            position = entry.getEndPosition();
-            recordHash();
+            applyEntry(entry.wrap(entries, offset));
         }
+    }
+
+    private void applyCompletedEntries(EntryPipeline source) {
+        for (LogRecord next = source.peekCompletedEntry(); next != null; next = source.peekCompletedEntry()) {
+            applyEntry(next);
+        }
+    }
+
+    private void applyEntry(LogRecord next) {
+        stateMachine.apply(next, output);
+        epoch = next.getEpoch();
+        position = next.getEndPosition();
+        recordHash();
     }
 
     private void recordHash() {

@@ -153,6 +153,12 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return storage.getApplier().getStateMachine();
     }
 
+    /** Like {@link #getStateMachine}, but first applies the entries in its {@link EntryPipeline}, which can block. */
+    public S getDrainedStateMachine() {
+        storage.getApplier().drainPipeline();
+        return getStateMachine();
+    }
+
     public OutputLog getOutputLog() {
         return storage.getOutputLog();
     }

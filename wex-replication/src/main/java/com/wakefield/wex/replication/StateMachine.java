@@ -5,6 +5,7 @@ import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic application of a replica set. A replica creates further instances on a background thread to take
@@ -13,6 +14,11 @@ import java.io.IOException;
 public interface StateMachine extends AutoCloseable {
     /** Applies a saved entry. The effect, and what is appended to {@code output}, may depend only on the journal. */
     void apply(LogRecord entry, OutputAppender output);
+
+    /** Returns the pipeline to which the live instance is offered saved entries, if it has one. */
+    default @Nullable EntryPipeline getPipeline() {
+        return null;
+    }
 
     /** Returns a running hash of all results so far, which replicas compare to detect nondeterminism. */
     long getStateHash();

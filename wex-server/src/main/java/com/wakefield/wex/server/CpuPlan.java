@@ -11,11 +11,12 @@ import java.util.List;
  * from the process whose message the loop is waiting for. See journal/order-path-latency.md.
  *
  * @param spinNs how long an idle replica or gateway polls before it blocks
- * @param dedicatedCpuCount the CPUs that each run one event loop and nothing else; 0 leaves placement to the kernel
+ * @param dedicatedCpuCount the CPUs that each run one thread and nothing else; 0 leaves placement to the kernel
+ * @param hasMatcherThreads whether each replica has a second dedicated CPU, for matching
  */
-public record CpuPlan(long spinNs, int dedicatedCpuCount) {
+public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThreads) {
     /** Neither spins nor pins. */
-    public static final CpuPlan SHARED = new CpuPlan(0, 0);
+    public static final CpuPlan SHARED = new CpuPlan(0, 0, false);
 
     /** The system property that overrides the spin time, in microseconds. 0 also turns pinning off. */
     private static final String SPIN_PROPERTY = "wex.spin.us";
@@ -43,6 +44,11 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount) {
         boolean canDedicate = loopCount + clientCount + sharedCpuCount <= cpuCount;
         long spinUs = Long.getLong(SPIN_PROPERTY, canDedicate || 2 * loopCount <= cpuCount ? SPIN_US : 0);
         boolean pins = canDedicate && spinUs > 0 && Boolean.parseBoolean(System.getProperty(PIN_PROPERTY, "true"));
-        return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) (loopCount + clientCount) : 0);
+        long replicaCount = hostNodes.stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .count();
+        boolean hasMatcherThreads = pins && loopCount + clientCount + replicaCount + 2 * sharedCpuCount <= cpuCount;
+        long dedicatedCpuCount = loopCount + clientCount + (hasMatcherThreads ? replicaCount : 0);
+        return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) dedicatedCpuCount : 0, hasMatcherThreads);
     }
 }

@@ -10,12 +10,14 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.server.console.Console;
 import com.wakefield.wex.server.http.HttpServer;
 import com.wakefield.wex.server.monitor.NodeMonitor;
@@ -35,7 +37,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -133,16 +137,24 @@ public final class NodeServer {
                 exchange -> TargetsPage.sendPage(exchange, version.config().nodes()));
         Console.addRoutes(httpServer, () -> version.config(), nodeConfig);
         httpServer.listen(nodeConfig.getEndpoint(Service.HTTP), config.tls().createServerContext(Service.HTTP));
+        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
+                ? new SpinningExecutor("matcher", spinNs)
+                : null;
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
         if (config.settings().warmUp() && spinNs > 0) {
-            LOG.info("warmed up with {} reports", OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config));
+            LOG.info(
+                    "warmed up with {} reports",
+                    OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, matcherExecutor));
         } else if (config.settings().warmUp() && cpuPlan.spinNs() > 0) {
             LOG.info("warmed up with {} books", FeedWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
         if (cpuPlan.spinNs() > 0) {
             monitor.warmUp();
+            // Loads the native library now rather than in the first surge.
+            PageCache.evictFile(dataDirectory);
         }
-        ManagedNode node = createNode(loop, new FileSystemDisk(dataDirectory), config, nodeConfig);
+        ManagedNode node = createNode(
+                loop, new FileSystemDisk(dataDirectory, PageCache::evictFile), config, nodeConfig, matcherExecutor);
         OperationRegistry registry =
                 admin.attachLoop(loop, newVersion -> applyVersion(loop, node, config.tradingDay(), newVersion));
         node.registerOperations(registry);
@@ -155,13 +167,17 @@ public final class NodeServer {
         if (spinNs > 0) {
             affinity.pinCurrentThread();
         }
+        if (matcherExecutor != null) {
+            CompletableFuture.runAsync(affinity::pinCurrentThread, matcherExecutor)
+                    .join();
+        }
         loop.runUntil(() -> stopRequest.isDone() || hasDayEnded, spinNs);
         if (!hasDayEnded) {
             drainNode(loop, node, spinNs);
         }
 
         admin.detachLoop();
-        CloseHelper.closeAll(httpServer, loop, node, affinity);
+        CloseHelper.closeAll(httpServer, loop, node, matcherExecutor, affinity);
         affinity.restoreProcess();
     }
 
@@ -207,9 +223,14 @@ public final class NodeServer {
         }
     }
 
-    private static ManagedNode createNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig nodeConfig) {
+    private static ManagedNode createNode(
+            EventLoop loop,
+            Disk disk,
+            ClusterConfig config,
+            NodeConfig nodeConfig,
+            @Nullable Executor matcherExecutor) {
         return switch (nodeConfig.kind()) {
-            case REPLICA -> new ReplicaNode(loop, disk, config, nodeConfig);
+            case REPLICA -> new ReplicaNode(loop, disk, config, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
             case FIX_GATEWAY -> new FixGatewayNode(loop, disk, config, nodeConfig);
             case PUBLISHER -> new PublisherNode(loop, disk, config, nodeConfig);

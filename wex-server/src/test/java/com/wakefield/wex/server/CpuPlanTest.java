@@ -20,8 +20,17 @@ class CpuPlanTest {
     }
 
     @Test
+    void shouldGiveEachReplicaAMatcherThreadOnlyIfCpusRemain() {
+        CpuPlan plan = createPlan(List.of(LOOPBACK), 12);
+
+        assertThat(plan.hasMatcherThreads()).isTrue();
+        assertThat(plan.dedicatedCpuCount()).isEqualTo(2 * 3 + 1 + 1);
+        assertThat(createPlan(List.of(LOOPBACK), 11).hasMatcherThreads()).isFalse();
+    }
+
+    @Test
     void shouldNeitherSpinNorPinOnAHostWithoutFreeCpus() {
-        assertThat(createPlan(List.of(LOOPBACK), 2)).isEqualTo(new CpuPlan(0, 0));
+        assertThat(createPlan(List.of(LOOPBACK), 2)).isEqualTo(CpuPlan.SHARED);
     }
 
     @Test

@@ -153,7 +153,8 @@ final class ClusterNode extends SupervisedProcess {
                         getDisk(),
                         clusterConfig,
                         config,
-                        cluster.getParameters().logSizes());
+                        cluster.getParameters().logSizes(),
+                        cluster.getParameters().hasMatcherThreads() ? loop.createWorker("matcher")::execute : null);
             case GATEWAY -> new GatewayNode(loop, clusterConfig, config);
             case PUBLISHER -> new PublisherNode(loop, getDisk(), clusterConfig, config);
             case FIX_GATEWAY -> throw new IllegalArgumentException("the tests of wex-fix simulate FIX gateways");

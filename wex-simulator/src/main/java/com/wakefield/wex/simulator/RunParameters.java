@@ -17,7 +17,8 @@ record RunParameters(
         int symbolCount,
         int sessionCount,
         int socketBufferBytes,
-        List<MemberRules> members) {
+        List<MemberRules> members,
+        boolean hasMatcherThreads) {
     static final int MIN_CACHE_LENGTH = 64 * 1024;
 
     /** Creates the parameters of a cluster in which no member has protections. */
@@ -28,7 +29,7 @@ record RunParameters(
             int symbolCount,
             int sessionCount,
             int socketBufferBytes) {
-        this(nodeCounts, settings, logSizes, symbolCount, sessionCount, socketBufferBytes, List.of());
+        this(nodeCounts, settings, logSizes, symbolCount, sessionCount, socketBufferBytes, List.of(), false);
     }
 
     /** Draws sizes so small that a few thousand orders cause snapshots, rollovers and reads from disk. */
@@ -51,7 +52,8 @@ record RunParameters(
                 partitionCount + random.nextInt(4),
                 random.nextInt(2, 5),
                 Choices.pick(random, List.of(2048, 16_384, 262_144)),
-                List.of(drawMemberRules(random)));
+                List.of(drawMemberRules(random)),
+                random.nextInt(3) == 0);
     }
 
     /** Draws the first member's rules, with grace periods that faults outlast. */

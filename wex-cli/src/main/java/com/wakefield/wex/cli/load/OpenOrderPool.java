@@ -55,6 +55,7 @@ final class OpenOrderPool {
         while (drawnCount > 0 || !orders.isEmpty()) {
             if (drawnCount == 0) {
                 drawBatch(random);
+                continue;
             }
             long order = drawnOrders[--drawnCount];
             if (!removeMark(getFirstOrderId(order))) {
@@ -81,6 +82,11 @@ final class OpenOrderPool {
         for (int index = 0; index < batchSize; index++) {
             drawnOrders[index] = orders.fastUnorderedRemove((int) drawnOrders[index]);
         }
-        drawnCount = batchSize;
+        for (int index = 0; index < batchSize; index++) {
+            long order = drawnOrders[index];
+            if (!removeMark(getFirstOrderId(order))) {
+                drawnOrders[drawnCount++] = order;
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.EventLoop;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,18 @@ public final class LogCursor {
         }
         position += length;
         return length;
+    }
+
+    /** Returns a view of the next record if it starts before {@code limitPosition} and is in memory. */
+    public @Nullable LogRecord peekCached(long limitPosition) {
+        return position < limitPosition && nextLoadNs == 0 && loadedLength == 0 && log.isCached(position)
+                ? log.getCachedRecord(position)
+                : null;
+    }
+
+    /** Moves past {@code record}, which {@link #peekCached} has returned. */
+    public void skipRecord(LogRecord record) {
+        position = record.getEndPosition();
     }
 
     private void startLoad(long startPosition, long limitPosition) {

@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the JVM compile the order path before the node starts. It runs a private one-partition exchange in this
@@ -35,6 +37,7 @@ public final class OrderPathWarmUp {
 
     private final Path directory;
     private final ClusterConfig config;
+    private final @Nullable Executor matcherExecutor;
     private final Map<Endpoint, Endpoint> boundEndpoints = new HashMap<>();
     private final List<RunningNode> nodes = new ArrayList<>();
 
@@ -45,8 +48,9 @@ public final class OrderPathWarmUp {
         }
     }
 
-    private OrderPathWarmUp(Path directory, ClusterConfig realConfig) {
+    private OrderPathWarmUp(Path directory, ClusterConfig realConfig, @Nullable Executor matcherExecutor) {
         this.directory = directory;
+        this.matcherExecutor = matcherExecutor;
         this.config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 2, 0, List.of()));
     }
 
@@ -55,8 +59,9 @@ public final class OrderPathWarmUp {
      *
      * @return the number of reports that the private exchange delivered
      */
-    public static long run(Path directory, ClusterConfig realConfig) {
-        return PrivateCluster.runSilently(directory, () -> new OrderPathWarmUp(directory, realConfig).runRounds());
+    public static long run(Path directory, ClusterConfig realConfig, @Nullable Executor matcherExecutor) {
+        return PrivateCluster.runSilently(
+                directory, () -> new OrderPathWarmUp(directory, realConfig, matcherExecutor).runRounds());
     }
 
     private long runRounds() {
@@ -101,7 +106,12 @@ public final class OrderPathWarmUp {
         Node node = nodeConfig.kind() == NodeKind.GATEWAY
                 ? new GatewayNode(loop, config, nodeConfig)
                 : new ReplicaNode(
-                        loop, new FileSystemDisk(directory.resolve(nodeConfig.name())), config, nodeConfig, LOG_SIZES);
+                        loop,
+                        new FileSystemDisk(directory.resolve(nodeConfig.name())),
+                        config,
+                        nodeConfig,
+                        LOG_SIZES,
+                        matcherExecutor);
         return new RunningNode(nodeConfig, loop, node);
     }
 

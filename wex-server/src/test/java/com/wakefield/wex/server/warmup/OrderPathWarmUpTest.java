@@ -17,7 +17,7 @@ class OrderPathWarmUpTest {
                 new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
         PrintStream log = System.err;
 
-        long reportCount = OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config);
+        long reportCount = OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, null);
 
         assertThat(reportCount).isPositive();
         assertThat(dataDirectory).isEmptyDirectory();

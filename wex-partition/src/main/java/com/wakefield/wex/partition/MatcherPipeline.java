@@ -1,0 +1,152 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportBatch;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.replication.EntryPipeline;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the matcher on a second thread, so that the event loop replicates later entries and sends earlier reports
+ * meanwhile. It accepts only entries of orders. Any other entry waits until the pipeline is empty, and is then matched
+ * by the event loop. The results are the same either way.
+ *
+ * <p>Only the event loop calls this class. The engine belongs to whichever thread holds this object's monitor, or to
+ * the event loop while every accepted entry is matched.
+ */
+final class MatcherPipeline implements EntryPipeline, AutoCloseable {
+    private static final int SLOT_COUNT = 8;
+
+    private final ReportListener listener;
+    private final @Nullable Executor executor;
+    private final MatchingEngine engine = new MatchingEngine(new ReportRouter());
+    private final PipelineSlot[] slots = new PipelineSlot[SLOT_COUNT];
+    private final Runnable matchTask = this::matchAcceptedEntries;
+    private final ReportBatch batch = new ReportBatch();
+    private final Frame input = new Frame();
+
+    private volatile long acceptedCount;
+    private volatile long matchedCount;
+
+    private long appliedCount;
+    private @Nullable PipelineSlot matchingSlot;
+    private boolean hasUnfinishedMassCancel;
+
+    /** Without an {@code executor}, the pipeline accepts no entry. {@code listener} always runs on the event loop. */
+    MatcherPipeline(ReportListener listener, @Nullable Executor executor) {
+        this.listener = listener;
+        this.executor = executor;
+        Arrays.setAll(slots, index -> new PipelineSlot());
+    }
+
+    /** Returns the engine, for use until the next {@link #offerEntry}. The pipeline must be empty. */
+    MatchingEngine getEngine() {
+        if (appliedCount != acceptedCount) {
+            throw new IllegalStateException("the engine is in use by " + (acceptedCount - appliedCount) + " entries");
+        }
+        return engine;
+    }
+
+    /** Returns whether the last applied entry has left a mass cancel unfinished. */
+    boolean hasUnfinishedMassCancel() {
+        return appliedCount == acceptedCount ? engine.hasUnfinishedMassCancel() : hasUnfinishedMassCancel;
+    }
+
+    @Override
+    public boolean offerEntry(LogRecord entry) {
+        if (executor == null || acceptedCount - appliedCount == SLOT_COUNT || !hasOnlyOrders(entry)) {
+            return false;
+        }
+        hasUnfinishedMassCancel = hasUnfinishedMassCancel();
+        long count = acceptedCount;
+        getSlot(count).setEntry(entry);
+        acceptedCount = count + 1;
+        executor.execute(matchTask);
+        return true;
+    }
+
+    @Override
+    public @Nullable LogRecord peekCompletedEntry() {
+        return appliedCount < matchedCount ? getSlot(appliedCount).getEntry() : null;
+    }
+
+    @Override
+    public void awaitCompletion() {
+        if (matchedCount < acceptedCount) {
+            matchAcceptedEntries();
+        }
+    }
+
+    /**
+     * Has the effect of {@link MatchingEngine#onEntry}, for a completed {@code entry} or, if the pipeline is empty, a
+     * new one.
+     */
+    void applyEntry(LogRecord entry, InputHandler controlInputListener) {
+        if (appliedCount == acceptedCount) {
+            engine.onEntry(entry, controlInputListener);
+            return;
+        }
+
+        PipelineSlot slot = getSlot(appliedCount++);
+        hasUnfinishedMassCancel = slot.hasUnfinishedMassCancel();
+        slot.deliverResults(batch, listener, controlInputListener);
+    }
+
+    @Override
+    public void close() {
+        awaitCompletion();
+        engine.close();
+    }
+
+    private boolean hasOnlyOrders(LogRecord entry) {
+        int endOffset = entry.getOffset() + entry.getLength();
+        for (int offset = entry.getPayloadOffset(); offset < endOffset; offset += input.getLength()) {
+            int type = input.wrap(entry.getBuffer(), offset).getType();
+            if (type != OrderInputDecoder.TEMPLATE_ID
+                    && type != LinkProgressInputDecoder.TEMPLATE_ID
+                    && type != ContinueInputDecoder.TEMPLATE_ID) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private synchronized void matchAcceptedEntries() {
+        for (long count = matchedCount; count < acceptedCount; count++) {
+            PipelineSlot slot = getSlot(count);
+            matchingSlot = slot;
+            slot.matchEntry(engine);
+            matchingSlot = null;
+            matchedCount = count + 1;
+        }
+    }
+
+    private PipelineSlot getSlot(long count) {
+        return slots[(int) (count % SLOT_COUNT)];
+    }
+
+    private final class ReportRouter implements ReportListener {
+        @Override
+        public void onReport(ReportDecoder report) {
+            listener.onReport(report);
+        }
+
+        @Override
+        public void onBatch(ReportBatch reports) {
+            if (matchingSlot == null) {
+                listener.onBatch(reports);
+            } else {
+                matchingSlot.storeReports(reports);
+            }
+        }
+    }
+}

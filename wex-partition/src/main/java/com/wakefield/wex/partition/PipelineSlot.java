@@ -1,0 +1,77 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportBatch;
+import com.wakefield.wex.protocol.ReportListener;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.BufferUtil;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One entry in a {@link MatcherPipeline}, and its results once it is matched. */
+final class PipelineSlot {
+    /** More than an entry of ordinary orders needs. Only long sweeps allocate further chunks. */
+    private static final int RETAINED_CHUNK_COUNT = 32;
+
+    private final UnsafeBuffer entryBytes = new UnsafeBuffer(new byte[LogRecord.MAX_LENGTH]);
+    private final LogRecord entry = new LogRecord().wrap(entryBytes, 0);
+    private final IntArrayList controlInputOffsets = new IntArrayList();
+    private final InputHandler controlInputRecorder =
+            (timestampNs, input) -> controlInputOffsets.addInt(input.getOffset());
+    private final Frame controlInput = new Frame();
+
+    /** One batch of reports each, in native memory, because one order can cause more fills than the heap holds. */
+    private final List<UnsafeBuffer> chunks = new ArrayList<>();
+
+    private final IntArrayList reportCounts = new IntArrayList();
+    private boolean hasUnfinishedMassCancel;
+
+    void setEntry(LogRecord source) {
+        entryBytes.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
+    }
+
+    LogRecord getEntry() {
+        return entry;
+    }
+
+    /** The listener of {@code engine} must call {@link #storeReports}. */
+    void matchEntry(MatchingEngine engine) {
+        controlInputOffsets.clear();
+        reportCounts.clear();
+        engine.onEntry(entry, controlInputRecorder);
+        hasUnfinishedMassCancel = engine.hasUnfinishedMassCancel();
+    }
+
+    void storeReports(ReportBatch batch) {
+        if (chunks.size() == reportCounts.size()) {
+            chunks.add(new UnsafeBuffer(ByteBuffer.allocateDirect(batch.getFrames().length)));
+        }
+        chunks.get(reportCounts.size()).putBytes(0, batch.getFrames(), 0, batch.getLength());
+        reportCounts.addInt(batch.size());
+    }
+
+    boolean hasUnfinishedMassCancel() {
+        return hasUnfinishedMassCancel;
+    }
+
+    /** Passes the reports, through the reusable {@code batch}, and then the inputs other than orders. */
+    void deliverResults(ReportBatch batch, ReportListener listener, InputHandler controlInputListener) {
+        for (int index = 0; index < reportCounts.size(); index++) {
+            batch.setSize(reportCounts.getInt(index));
+            chunks.get(index).getBytes(0, batch.getFrames(), 0, batch.getLength());
+            listener.onBatch(batch);
+        }
+        while (chunks.size() > RETAINED_CHUNK_COUNT) {
+            BufferUtil.free(chunks.remove(chunks.size() - 1));
+        }
+        for (int index = 0; index < controlInputOffsets.size(); index++) {
+            controlInputListener.onInput(
+                    entry.getTimestampNs(), controlInput.wrap(entryBytes, controlInputOffsets.getInt(index)));
+        }
+    }
+}

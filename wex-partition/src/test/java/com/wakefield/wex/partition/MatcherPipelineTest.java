@@ -1,0 +1,140 @@
+package com.wakefield.wex.partition;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class MatcherPipelineTest {
+    private static final long SYMBOL = Symbols.encode("ACME");
+
+    @AutoClose("shutdown")
+    private final ExecutorService matcherThread = Executors.newSingleThreadExecutor();
+
+    private long orderId;
+
+    @Test
+    void shouldGiveTheSameResultsOnASecondThread() {
+        List<LogRecord> entries = new ArrayList<>(List.of(createFirstEntry()));
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 1; index <= 2_000; index++) {
+            entries.add(createEntry(Stream.generate(() -> encodeOrder(Side.BUY, 1))
+                    .limit(random.nextInt(200))
+                    .toList()));
+            if (index % 100 == 0) {
+                entries.add(createEntry(List.of(encodeOrder(Side.SELL, 9_000))));
+                entries.add(createEntry(List.of(ControlInputs.encodeHalt(SYMBOL, index % 300 == 0))));
+            }
+        }
+        try (PartitionState inline = new PartitionState(null);
+                PartitionState pipelined = new PartitionState(matcherThread)) {
+            assertThat(applyEntries(pipelined, entries)).isEqualTo(applyEntries(inline, entries));
+            assertThat(pipelined.getEngine().getLastReportSequence(1)).isGreaterThan(2 * orderId);
+        }
+    }
+
+    @Test
+    void shouldDeclineAnEntryWithAnInputOtherThanAnOrder() {
+        try (PartitionState state = new PartitionState(matcherThread)) {
+            assertThat(state.getPipeline().offerEntry(createFirstEntry())).isFalse();
+        }
+    }
+
+    @Test
+    void shouldWithholdTheEngineUntilAStalledPipelineIsDrained() {
+        try (PartitionState state = new PartitionState(task -> {})) {
+            applyEntry(state, createFirstEntry());
+            state.getPipeline().offerEntry(createEntry(List.of(encodeOrder(Side.BUY, 1))));
+            assertThat(state.getPipeline().peekCompletedEntry()).isNull();
+            assertThatThrownBy(state::getEngine).hasMessage("the engine is in use by 1 entries");
+
+            state.getPipeline().awaitCompletion();
+            applyEntry(state, state.getPipeline().peekCompletedEntry());
+
+            assertThat(state.getEngine().getRestingOrderCount()).isEqualTo(1);
+        }
+    }
+
+    /** Keeps the pipeline as full as it gets, and returns the state hash after each entry. */
+    private static List<Long> applyEntries(PartitionState state, List<LogRecord> entries) {
+        List<Long> hashes = new ArrayList<>();
+        int startedCount = 0;
+        while (hashes.size() < entries.size()) {
+            if (startedCount < entries.size() && state.getPipeline().offerEntry(entries.get(startedCount))) {
+                startedCount++;
+            } else if (startedCount == hashes.size()) {
+                hashes.add(applyEntry(state, entries.get(startedCount++)));
+            } else if (state.getPipeline().peekCompletedEntry() != null) {
+                hashes.add(applyEntry(state, state.getPipeline().peekCompletedEntry()));
+            } else {
+                Thread.yield();
+            }
+        }
+        return hashes;
+    }
+
+    private static long applyEntry(PartitionState state, LogRecord entry) {
+        state.apply(entry, (payload, offset, length) -> 0);
+        return state.getStateHash();
+    }
+
+    private static LogRecord createFirstEntry() {
+        StartDayInputEncoder startDay = new StartDayInputEncoder();
+        LoginInputEncoder login = new LoginInputEncoder();
+        List<DirectBuffer> inputs = List.of(
+                Frame.allocate(startDay),
+                Frame.allocate(login),
+                ControlInputs.encodeSymbolRules(SYMBOL, Prices.UNITS_PER_DOLLAR, 0));
+        startDay.tradingDay(2027_01_08)
+                .maxOpenOrdersPerSession(Integer.MAX_VALUE)
+                .rulesVersion(MarketRules.VERSION);
+        login.session(1).loginNumber(1);
+        return createEntry(inputs);
+    }
+
+    private DirectBuffer encodeOrder(Side side, int quantity) {
+        OrderInputEncoder order = new OrderInputEncoder();
+        DirectBuffer frame = Frame.allocate(order);
+        order.session(1).loginNumber(1);
+        order.request()
+                .action(Action.ENTER)
+                .orderId(++orderId)
+                .symbol(SYMBOL)
+                .side(side)
+                .quantity(quantity)
+                .price(Prices.UNITS_PER_DOLLAR);
+        return frame;
+    }
+
+    private static LogRecord createEntry(List<DirectBuffer> inputs) {
+        ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+        int length = LogRecord.HEADER_LENGTH;
+        for (DirectBuffer input : inputs) {
+            buffer.putBytes(length, input, 0, input.capacity());
+            length += input.capacity();
+        }
+        buffer.putInt(LogRecord.LENGTH_OFFSET, length, LITTLE_ENDIAN);
+        return new LogRecord().wrap(buffer, 0);
+    }
+}
