@@ -28,11 +28,11 @@ final class Directory {
     }
 
     void applyConfig(ClusterConfig config) {
-        // Within a day, symbols are only added.
-        if (config.listings().size() != partitionsBySymbol.size()) {
-            for (Listing listing : config.listings()) {
-                partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
-            }
+        // Within a day symbols are only added, usually at the end.
+        List<Listing> listings = config.listings();
+        for (int index = listings.size() - 1; index >= 0 && partitionsBySymbol.size() < listings.size(); index--) {
+            Listing listing = listings.get(index);
+            partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
         }
         accountsByUsername.clear();
         tradingAccountsByMember.clear();

@@ -70,8 +70,10 @@ final class CommandService {
         this.stepTimer = loop.createTimer(this::continuePendingCommand);
         this.referenceData = ReferenceData.extract(config, partition);
         // Loads the encoders' classes, which would otherwise pause the matcher at the first command.
-        encodeInputs(
-                "", new Command(0, tradingDay, "", 0, List.of(MarketCommand.forMarket(MarketCommand.Action.HALT))));
+        for (MarketCommand.Action action : MarketCommand.Action.values()) {
+            MarketCommand.forMarket(action).encodeInput();
+        }
+        ControlInputs.encodeAudit(0, "", "");
     }
 
     void registerOperations(OperationRegistry registry) {
