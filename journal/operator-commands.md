@@ -30,6 +30,9 @@ A plain "highest revision wins" loses one of two concurrent changes, hence the r
 a store counts only where the reservation is still in memory, so a restart can only fail a change. Revisions are times, so that two
 commands that never met do not pick the same number. This argument has tests but no model check, and the simulator does not run it.
 
+The first version published from whatever replicas answered. On rereading, an operator who reaches only a cut-off replica would have undone a complete
+change; a change now needs a read quorum.
+
 Nodes poll over three lasting connections. A connection per poll would make garbage in replicas during a surge.
 
 First version: `data_root` was shared, and a host with another value refused the files. But the checking guide tells users to set it per host, so

@@ -60,7 +60,7 @@ public final class ConfigStore {
      * Validates and stores {@code files} unless the directory has their revision or a higher one. Returns its content.
      */
     public ConfigVersion installFiles(ConfigFiles files) {
-        callLocked(() -> {
+        runLocked(() -> {
             ConfigFiles oldFiles = ConfigFiles.read(path);
             if (files.revision() > oldFiles.revision()) {
                 ConfigVersion draft = readVersion(writeDraft(files));
@@ -68,7 +68,6 @@ public final class ConfigStore {
                 renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
                 finishInstallation();
             }
-            return oldFiles;
         });
         return loadVersion();
     }
@@ -91,7 +90,7 @@ public final class ConfigStore {
 
     private ConfigFiles readFiles() {
         return callLocked(() -> {
-            if (!Files.exists(path.resolve(OperatorsFile.NAME))) {
+            if (!Files.exists(path.resolve(OperatorsFile.NAME)) && ConfigFiles.readRevision(path) == 0) {
                 opener.get().addDerivedOperator();
             }
             return ConfigFiles.read(path);
@@ -145,6 +144,13 @@ public final class ConfigStore {
         FileSystemDisk disk = new FileSystemDisk(path);
         disk.rename(sourceName, targetName);
         disk.syncDirectory();
+    }
+
+    private void runLocked(Runnable action) {
+        callLocked(() -> {
+            action.run();
+            return true;
+        });
     }
 
     private <T> T callLocked(Supplier<T> action) {

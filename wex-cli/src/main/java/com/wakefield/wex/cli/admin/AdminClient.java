@@ -2,7 +2,6 @@ package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.AdminConnection;
 import com.wakefield.wex.admin.Operation;
-import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
@@ -25,8 +24,8 @@ import java.util.function.Predicate;
 public final class AdminClient implements AutoCloseable {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final ConfigClient configClient;
-    private Credentials operator;
     private final Duration timeout;
+    private Credentials operator;
 
     public AdminClient(ConfigVersion localVersion, Credentials operator, Duration timeout) {
         this.configClient = new ConfigClient(this, localVersion);
@@ -62,16 +61,6 @@ public final class AdminClient implements AutoCloseable {
 
     public Duration getTimeout() {
         return timeout;
-    }
-
-    /** Returns the reply of {@code node}, or throws an {@link OperationException} that names the node and the cause. */
-    public <Q extends Record, R extends Record> R callNode(NodeConfig node, Operation<Q, R> operation, Q request) {
-        NodeReplies<R> result = callNodes(List.of(node), operation, request);
-        R reply = result.replies().get(node);
-        if (reply == null) {
-            throw new OperationException(result.describeFailures());
-        }
-        return reply;
     }
 
     /** Sends {@code request} to all of {@code nodes} at once, so that unresponsive ones cost one timeout together. */

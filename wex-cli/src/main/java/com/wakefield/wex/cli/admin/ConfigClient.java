@@ -41,11 +41,7 @@ final class ConfigClient {
     ConfigVersion getVersion() {
         if (!isCurrent) {
             installNewestFiles(client.callNodesUntil(
-                    getReplicas(),
-                    ConfigOperations.READ,
-                    new Revision(version.getRevision()),
-                    replies -> findPartitionsWithoutQuorum(replies.keySet()).size()
-                            < version.config().getPartitionCount()));
+                    getReplicas(), ConfigOperations.READ, new Revision(version.getRevision()), this::hasReadQuorum));
             isCurrent = true;
         }
         return version;
@@ -67,13 +63,19 @@ final class ConfigClient {
     /** Publishes the local directory's files, which must be edits of the cluster's current revision. */
     Publication publishLocalFiles() {
         ConfigFiles localFiles = version.files();
+        int localTradingDay = version.config().tradingDay();
         return publishFiles((clusterFiles, revision) -> {
             if (clusterFiles.revision() > localFiles.revision()) {
                 throw new InputException(
                         version.directory().path(),
                         "was outdated and has been updated; repeat your edits, which are in config.previous");
             }
-            return store.editFiles(clusterFiles, revision, draft -> localFiles.write(draft.path()));
+            return store.editFiles(clusterFiles, revision, draft -> {
+                if (draft.clusterFile().tradingDay() != localTradingDay) {
+                    throw new IllegalArgumentException("only 'wex admin next-day' can change trading_day");
+                }
+                localFiles.write(draft.path());
+            });
         });
     }
 
@@ -88,11 +90,13 @@ final class ConfigClient {
                     + 1;
             reservations = reserveRevision(revision);
         }
-        if (getVoters(reservations).isEmpty()) {
-            throw new OperationException(
-                    "no replica reserved a revision; repeat the command. " + reservations.describeFailures());
-        }
         NodeReplies<ConfigFiles> reads = client.callNodes(getVoters(reservations), ConfigOperations.READ, NO_REVISION);
+        // A minority may lack a complete change, which the new revision would then undo.
+        if (!hasReadQuorum(reads.replies())) {
+            throw new OperationException(
+                    "nothing has changed, because no two replicas of a partition reserved a revision; repeat the command. "
+                            + reservations.describeFailures());
+        }
         ConfigFiles newFiles = change.apply(installNewestFiles(reads), revision);
 
         NodeReplies<Vote> stores = client.callNodes(version.config().nodes(), ConfigOperations.STORE, newFiles);
@@ -119,6 +123,11 @@ final class ConfigClient {
 
     private List<NodeConfig> getReplicas() {
         return version.config().getNodes(NodeKind.REPLICA);
+    }
+
+    private boolean hasReadQuorum(Map<NodeConfig, ConfigFiles> replies) {
+        return findPartitionsWithoutQuorum(replies.keySet()).size()
+                < version.config().getPartitionCount();
     }
 
     private List<Integer> findPartitionsWithoutQuorum(Set<NodeConfig> nodes) {

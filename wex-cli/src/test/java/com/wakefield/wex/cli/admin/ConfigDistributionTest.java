@@ -129,6 +129,27 @@ class ConfigDistributionTest {
     }
 
     @Test
+    void shouldChangeNothingThroughAMinorityOfEachPartition() {
+        stopHosts("replica-0-0", "replica-0-1", "replica-1-0", "replica-1-1");
+
+        assertThatThrownBy(() -> publishChange("operator", draft -> addListing(draft, "NEW")))
+                .hasMessageContaining("nothing has changed");
+
+        assertThat(listSymbols(ClusterDirectory.load(root.resolve("replica-0-2"))))
+                .doesNotContain("NEW");
+    }
+
+    @Test
+    void shouldRefuseToPublishAnEditedTradingDay() throws IOException {
+        Path path = copyDirectory("operator");
+        original.directory().clusterFile().withTradingDay(2027_01_11).write(path.resolve(ClusterFile.NAME));
+
+        try (AdminClient client = createClient(path)) {
+            assertThatThrownBy(client::publishLocalFiles).hasMessageContaining("only 'wex admin next-day'");
+        }
+    }
+
+    @Test
     void shouldNeitherPublishNorOverwriteALocalEditUnasked() throws IOException {
         Path path = copyDirectory("operator");
         addListing(ClusterDirectory.open(path), "EDITED");
