@@ -44,7 +44,7 @@ export class BookPanel {
     this.#event = event;
     if (event.type !== "book" || event.last_price === null) {
       this.#tradeRows = [];
-    } else if (previous?.type !== "book") {
+    } else if (previous?.type !== "book" || event.trade_count < previous.trade_count) {
       this.#tradeRows = [
         { time: "earlier", lastPrice: event.last_price, quantity: event.last_quantity, tradeCount: 1 },
       ];

@@ -13,7 +13,7 @@ import org.agrona.collections.LongArrayList;
 
 /** The metrics that need a pass over all books. Publishers supply them, so that no replica's matcher has to pause. */
 final class MarketMetrics {
-    static final int HOT_SYMBOL_COUNT = 10;
+    private static final int HOT_SYMBOL_COUNT = 10;
 
     /** Two readers that ask at nearly the same time get the same rates, instead of those of a very short window. */
     private static final long MIN_WINDOW_NS = MILLISECONDS.toNanos(900);

@@ -7,6 +7,7 @@ import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -46,11 +47,11 @@ final class Browser implements AutoCloseable {
 
     /** Waits until the visible text of the first element that matches {@code selector} contains {@code regex}. */
     void waitForText(String selector, String regex) {
-        await(selector)
-                .atMost(TIMEOUT)
-                .ignoreExceptions()
-                .dontCatchUncaughtExceptions()
-                .untilAsserted(() -> assertThat(findElement(selector).getText()).containsPattern(regex));
+        waitForValue(selector, WebElement::getText, regex);
+    }
+
+    void waitForAttribute(String selector, String name, String regex) {
+        waitForValue(selector, element -> element.getDomAttribute(name), regex);
     }
 
     /** Returns script errors, failed requests and violations of the content security policy. */
@@ -61,5 +62,14 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
+    }
+
+    private void waitForValue(String selector, Function<WebElement, String> reader, String regex) {
+        await(selector)
+                .atMost(TIMEOUT)
+                .ignoreExceptions()
+                .dontCatchUncaughtExceptions()
+                .untilAsserted(
+                        () -> assertThat(reader.apply(findElement(selector))).containsPattern(regex));
     }
 }

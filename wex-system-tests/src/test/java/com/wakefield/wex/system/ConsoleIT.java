@@ -43,9 +43,8 @@ class ConsoleIT extends SystemTestBase {
         browser.waitForText("#book h3", "ACME");
         browser.waitForText("#book .bids", "\\d+\\.\\d\\d");
         browser.waitForText("#trades", "\\d\\d:\\d\\d:\\d\\d \\d+\\.\\d\\d");
-        assertThat(browser.findElement("#charts .line").getDomAttribute("d")).matches("M[\\d.,]+(L[\\d.,]+)*");
-        assertThat(browser.findElement("#relay-tree .link.up").getDomAttribute("d"))
-                .startsWith("M");
+        browser.waitForAttribute("#charts .line", "d", "^M[\\d.,]+L[\\d.,]+");
+        browser.waitForAttribute("#relay-tree .link.up", "d", "^M[\\d.,]+ C");
     }
 
     private static void expectSymbolSelection(Browser browser) {

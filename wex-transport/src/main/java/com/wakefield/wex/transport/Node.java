@@ -18,7 +18,7 @@ public interface Node extends AutoCloseable {
     /** Returns whether the node is caught up and connected to all it depends on. Call this on the loop's thread. */
     boolean isReady();
 
-    /** Passes the node's figures to {@code sink}. It runs on the loop's thread, so it must take only microseconds. */
+    /** Passes the node's figures to {@code sink}. It runs on the loop's thread, so it must be quick. */
     default void collectMetrics(MetricSink sink) {}
     /** Makes a backup the primary, if this node is a primary. Call this on the loop's thread. */
     default void startHandover() {}

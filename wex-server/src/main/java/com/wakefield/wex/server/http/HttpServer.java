@@ -31,7 +31,7 @@ import javax.net.ssl.SSLEngine;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose operation fails.
 public final class HttpServer implements AutoCloseable {
-    static final int MAX_CONNECTION_COUNT = 1_024;
+    private static final int MAX_CONNECTION_COUNT = 1_024;
 
     private final EventLoop executor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http"), NioIoHandler.newFactory()).next();

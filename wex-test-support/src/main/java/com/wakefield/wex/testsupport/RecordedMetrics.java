@@ -1,0 +1,30 @@
+package com.wakefield.wex.testsupport;
+
+import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.Node;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Reads a node's metrics for a test. */
+public final class RecordedMetrics implements MetricSink {
+    private final Map<String, Double> valuesBySeries = new TreeMap<>();
+
+    private RecordedMetrics() {}
+
+    /** Returns the values by name and labels, joined with spaces as in "inputs partition 0". */
+    public static Map<String, Double> collectFrom(Node node) {
+        RecordedMetrics metrics = new RecordedMetrics();
+        node.collectMetrics(metrics);
+        return metrics.valuesBySeries;
+    }
+
+    @Override
+    public void addCounter(String name, String help, long value, String... labels) {
+        addGauge(name, help, value, labels);
+    }
+
+    @Override
+    public void addGauge(String name, String help, double value, String... labels) {
+        valuesBySeries.put((name + " " + String.join(" ", labels)).strip(), value);
+    }
+}
