@@ -62,3 +62,15 @@ rendering); redrawing once a second and on changes of state, with all tree links
 
 The book is read as an ordinary subscriber, which needs nothing in publishers and inherits failover and staleness. The price is that trades
 are summed per 100 ms. An exact tape would need the ITCH feed of a whole partition for one symbol.
+
+## Installation checks
+
+`wex demo` as the user `nobody`, outside the checkout, on cores that other builds were using:
+
+| Source | Cores, rate | Result |
+|---|---|---|
+| Archive | 14, the default 70,000/s | FEED_CATCH_UP violated. The load average was 44, and the generator itself ran 5.6 s late |
+| Archive; git URL with an empty Maven cache | 14, 5,000/s | Both clean |
+| Archive; git URL | 4, the default 20,000/s | Both clean |
+
+The systemd unit passes `systemd-analyze verify`, but has not run under systemd.
