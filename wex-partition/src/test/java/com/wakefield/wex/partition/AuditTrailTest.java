@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 
 class AuditTrailTest {
     @AutoClose
-    private final PartitionState original = new PartitionState();
+    private final PartitionState original = new PartitionState(Runnable::run);
 
     @AutoClose
-    private final PartitionState restored = new PartitionState();
+    private final PartitionState restored = new PartitionState(Runnable::run);
 
     @Test
     void shouldSurviveASnapshot() throws IOException {
