@@ -27,7 +27,14 @@ Option 3 was expected to cut the gap by a round trip. It barely did. Its gain is
 Keeping gateways ignorant of the step-down would also avoid `BUSY`, since forwarded inputs are resent rather than refused. That
 hides queueing from the 5 ms rule, so it was not built.
 
-@@REAL@@
+On real processes, with `benchmarks/failover FAULT 50000 8` (one partition, two gateways, 20 sessions), alternating. The 14 unpinned
+CPUs were shared with other work, at a load average of 50-80, so these show the order of the faults and not whether 5 ms is met.
+
+| `FAULT` | Longest gap, ms | `BUSY` replies | The run's p99, ms |
+|---|---|---|---|
+| `kill-primary` | 111, 114, 86 | 511, 400, 431 | 73, 91, 46 |
+| `stop-primary` | 20, 16, 25 | 0, 22, 321 | 27, 12, 26 |
+| `handover-primary` | 13, 21, 14 | 50, 0, 249 | 10, 13, 13 |
 
 **Two gaps in the first version,** found by reading. Two draining replicas would have handed over to each other without end, so a
 replica now announces its drain. And in a rolling restart, the backup that had just returned could be chosen before the gateways'
