@@ -15,20 +15,20 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 
 /** Requests nodes' health over HTTP or HTTPS. Thread-safe. */
-final class HealthClient {
+public final class HealthClient {
     private static final int TIMEOUT_MS = 2_000;
     private static final int MAX_RESPONSE_BYTES = 65_536;
 
     private final TlsSettings tls;
     private final Optional<SSLContext> sslContext;
 
-    HealthClient(TlsSettings tls) {
+    public HealthClient(TlsSettings tls) {
         this.tls = tls;
         this.sslContext = tls.createClientContext(Service.HTTP);
     }
 
     /** Returns nothing if no node answers. Throws if the server's certificate is not trusted or names another host. */
-    Optional<Health> fetchHealth(NodeConfig node) throws CertificateException {
+    public Optional<Health> fetchHealth(NodeConfig node) throws CertificateException {
         try {
             HttpURLConnection connection =
                     openConnection(tls.getHttpUri(node, Health.PATH).toURL());

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.load;
 
+import com.wakefield.wex.cli.load.fix.FixEndpoints;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,10 +38,16 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
         if (shard == null) {
             return List.of();
         }
+        List<Endpoint> nativeGateways = config.getNodes(NodeKind.GATEWAY).stream()
+                .map(gateway -> gateway.getEndpoint(Service.ORDER))
+                .toList();
+        FixEndpoints fixEndpoints = new FixEndpoints(config);
+        Function<Account, List<Endpoint>> gateways =
+                account -> account.protocol().isFix() ? fixEndpoints.listEndpoints(account) : nativeGateways;
         List<SessionPlan> sessions = new ArrayList<>();
         Map<String, Double> memberRates = new HashMap<>();
         traffic.getSessionRates().forEach((account, rate) -> {
-            sessions.add(new SessionPlan(account, rate, traffic.isMeasured(account), listGateways(config, account)));
+            sessions.add(new SessionPlan(account, rate, traffic.isMeasured(account), gateways.apply(account)));
             memberRates.merge(account.member(), rate, Double::sum);
         });
         List<Account> dropCopies =
@@ -48,7 +56,7 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
                 selectAccounts(config, AccessProtocol.FIX_DROP_COPY, "--fix-drop-copies", options.fixDropCopies));
         for (Account account : dropCopies) {
             double rate = memberRates.getOrDefault(account.member(), 0.0);
-            sessions.add(new SessionPlan(account, rate, false, listGateways(config, account)));
+            sessions.add(new SessionPlan(account, rate, false, gateways.apply(account)));
         }
         List<SessionPlan> shardSessions =
                 splitByCost(groupByGateway(sessions), shard.count()).get(shard.number() - 1);
@@ -120,18 +128,6 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
             cumulativeCores += cores;
         }
         return groups;
-    }
-
-    private static List<Endpoint> listGateways(ClusterConfig config, Account account) {
-        if (!account.protocol().isFix()) {
-            return config.getNodes(NodeKind.GATEWAY).stream()
-                    .map(gateway -> gateway.getEndpoint(Service.ORDER))
-                    .toList();
-        }
-        if (config.tls().isEnabled(Service.FIX)) {
-            throw new IllegalArgumentException("the cluster has [tls.fix], but wex load sends FIX only without TLS");
-        }
-        return config.getFixEndpoints(account);
     }
 
     /** One node of a FIX shard does the work wherever a session connects, so only native sessions are balanced. */
