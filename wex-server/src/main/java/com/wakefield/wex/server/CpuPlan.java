@@ -3,6 +3,7 @@ package com.wakefield.wex.server;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
 import java.util.List;
 
@@ -31,12 +32,12 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
 
     /** Plans for the nodes of {@code host}. A cluster on loopback also has a client thread for each gateway. */
     public static CpuPlan forHost(List<NodeConfig> nodes, String host, int cpuCount) {
-        // FIX gateways use next to no CPU until they have sessions, so they must not cost the order path its cores.
         List<NodeConfig> hostNodes = nodes.stream()
-                .filter(node -> node.host().equals(host) && node.kind() != NodeKind.FIX_GATEWAY)
+                .filter(node -> node.host().equals(host))
+                .filter(node -> node.kind() != NodeKind.FIX_GATEWAY || needsOwnCpu(node, nodes))
                 .toList();
         long loopCount =
-                hostNodes.stream().filter(node -> node.kind().isOnOrderPath()).count();
+                hostNodes.stream().filter(node -> needsOwnCpu(node, nodes)).count();
         long clientCount = hostNodes.stream()
                 .filter(node -> node.kind() == NodeKind.GATEWAY && node.isOnLoopback())
                 .count();
@@ -50,5 +51,14 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
         boolean hasMatcherThreads = pins && loopCount + clientCount + replicaCount + 2 * sharedCpuCount <= cpuCount;
         long dedicatedCpuCount = loopCount + clientCount + (hasMatcherThreads ? replicaCount : 0);
         return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) dedicatedCpuCount : 0, hasMatcherThreads);
+    }
+
+    /**
+     * Returns whether {@code node} polls and is pinned where the plan allows it. Every cluster has one FIX shard, which
+     * may be idle and must not cost the other nodes their CPUs. Only a cluster with more is sized for FIX.
+     */
+    static boolean needsOwnCpu(NodeConfig node, List<NodeConfig> nodes) {
+        return node.kind().isOnOrderPath()
+                || (node.kind() == NodeKind.FIX_GATEWAY && NodeCounts.of(nodes).fixShards() > 1);
     }
 }

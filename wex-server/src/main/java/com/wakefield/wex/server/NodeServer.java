@@ -120,7 +120,7 @@ public final class NodeServer {
         }
         CpuPlan cpuPlan = CpuPlan.forHost(
                 config.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
-        long spinNs = nodeConfig.kind().isOnOrderPath() ? cpuPlan.spinNs() : 0;
+        long spinNs = CpuPlan.needsOwnCpu(nodeConfig, config.nodes()) ? cpuPlan.spinNs() : 0;
         LOG.info(
                 "starting {} on trading day {}: pid {}, data directory {}, spin {} ns",
                 name,
@@ -141,11 +141,12 @@ public final class NodeServer {
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
-        if (config.settings().warmUp() && spinNs > 0) {
+        boolean warmsUp = config.settings().warmUp() && cpuPlan.spinNs() > 0;
+        if (warmsUp && (nodeConfig.kind().isOnOrderPath() || nodeConfig.kind() == NodeKind.FIX_GATEWAY)) {
             LOG.info(
                     "warmed up with {} reports",
-                    OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, matcherExecutor));
-        } else if (config.settings().warmUp() && cpuPlan.spinNs() > 0) {
+                    OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, nodeConfig.kind(), matcherExecutor));
+        } else if (warmsUp) {
             LOG.info("warmed up with {} books", FeedWarmUp.run(dataDirectory.resolve("warm-up"), config));
         }
         if (cpuPlan.spinNs() > 0) {

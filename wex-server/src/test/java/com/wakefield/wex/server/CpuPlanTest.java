@@ -2,11 +2,14 @@ package com.wakefield.wex.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuPlanTest {
     private static final String LOOPBACK = "127.0.0.1";
@@ -39,6 +42,15 @@ class CpuPlanTest {
 
         assertThat(plan.dedicatedCpuCount()).isZero();
         assertThat(plan.spinNs()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5", "2, 11"})
+    void shouldDedicateCpusToFixGatewaysOnlyIfThereAreSeveralShards(int shardCount, int expectedCpuCount) {
+        List<NodeConfig> nodes =
+                NodePlanner.planNodes(new NodeCounts(1, 1, 1, List.of(1), shardCount), List.of(LOOPBACK), 7000);
+
+        assertThat(CpuPlan.forHost(nodes, LOOPBACK, 16).dedicatedCpuCount()).isEqualTo(expectedCpuCount);
     }
 
     @Test

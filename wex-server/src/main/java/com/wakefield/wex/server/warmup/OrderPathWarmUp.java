@@ -6,9 +6,11 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -35,9 +37,15 @@ public final class OrderPathWarmUp {
     private static final long ROUND_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
+    /** A FIX request takes several times as long, and the nodes of many shards may be sharing the host's CPUs. */
+    private static final long FIX_ROUND_TIMEOUT_NS = 4 * ROUND_TIMEOUT_NS;
+
+    private static final int FIX_REQUESTS_PER_ROUND = REQUESTS_PER_ROUND / 4;
+
     private final Path directory;
     private final ClusterConfig config;
     private final @Nullable Executor matcherExecutor;
+    private final boolean overFix;
     private final Map<Endpoint, Endpoint> boundEndpoints = new HashMap<>();
     private final List<RunningNode> nodes = new ArrayList<>();
 
@@ -48,33 +56,40 @@ public final class OrderPathWarmUp {
         }
     }
 
-    private OrderPathWarmUp(Path directory, ClusterConfig realConfig, @Nullable Executor matcherExecutor) {
+    private OrderPathWarmUp(
+            Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
+        this.overFix = kind == NodeKind.FIX_GATEWAY;
         this.directory = directory;
         this.matcherExecutor = matcherExecutor;
-        this.config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 2, 0, List.of()));
+        this.config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 2, 0, List.of(), overFix ? 1 : 0));
     }
 
     /**
      * Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile.
      *
+     * @param kind of the node that is starting; for a FIX gateway, the orders go through FIX gateways
      * @return the number of reports that the private exchange delivered
      */
-    public static long run(Path directory, ClusterConfig realConfig, @Nullable Executor matcherExecutor) {
+    public static long run(
+            Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
         return PrivateCluster.runSilently(
-                directory, () -> new OrderPathWarmUp(directory, realConfig, matcherExecutor).runRounds());
+                directory, () -> new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor).runRounds());
     }
 
     private long runRounds() {
         try (EventLoop clientLoop = createLoop()) {
             config.nodes().forEach(node -> nodes.add(startNode(node)));
-            WarmUpTraffic traffic = new WarmUpTraffic(clientLoop, config);
+            WarmUpClients traffic =
+                    overFix ? new FixWarmUpClients(clientLoop, config) : new WarmUpTraffic(clientLoop, config);
+            int requestsPerRound = overFix ? FIX_REQUESTS_PER_ROUND : REQUESTS_PER_ROUND;
+            long roundTimeoutNs = overFix ? FIX_ROUND_TIMEOUT_NS : ROUND_TIMEOUT_NS;
             for (int round = 0; round < ROUND_COUNT; round++) {
                 nodes.replaceAll(
                         running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
-                long endNs = clientLoop.getClock().getMonotonicNs() + ROUND_TIMEOUT_NS;
+                long endNs = clientLoop.getClock().getMonotonicNs() + roundTimeoutNs;
                 int requestCount = 0;
                 int nextHandoverCount = REQUESTS_PER_HANDOVER;
-                while (requestCount < REQUESTS_PER_ROUND && clientLoop.getNowNs() < endNs) {
+                while (requestCount < requestsPerRound && clientLoop.getNowNs() < endNs) {
                     requestCount += traffic.sendBurst();
                     if (requestCount >= nextHandoverCount) {
                         nextHandoverCount += REQUESTS_PER_HANDOVER;
@@ -103,15 +118,13 @@ public final class OrderPathWarmUp {
 
     private RunningNode startNode(NodeConfig nodeConfig) {
         EventLoop loop = createLoop();
-        Node node = nodeConfig.kind() == NodeKind.GATEWAY
-                ? new GatewayNode(loop, config, nodeConfig)
-                : new ReplicaNode(
-                        loop,
-                        new FileSystemDisk(directory.resolve(nodeConfig.name())),
-                        config,
-                        nodeConfig,
-                        LOG_SIZES,
-                        matcherExecutor);
+        Disk disk = new FileSystemDisk(directory.resolve(nodeConfig.name()));
+        Node node = switch (nodeConfig.kind()) {
+            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
+            case FIX_GATEWAY ->
+                new FixGatewayNode(loop, disk, config, nodeConfig, LOG_SIZES, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
+            default -> new ReplicaNode(loop, disk, config, nodeConfig, LOG_SIZES, matcherExecutor);
+        };
         return new RunningNode(nodeConfig, loop, node);
     }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Requests in about the real mix, plus every rare kind: the JVM discards compiled code that meets an untaken branch.
  */
-final class WarmUpTraffic {
+final class WarmUpTraffic implements WarmUpClients {
     private static final int RECENT_ORDER_COUNT = 1 << 15;
     private static final int LEVEL_COUNT = 64;
     private static final int OVERLOAD_BURST_SIZE = 10_000;
@@ -48,12 +48,14 @@ final class WarmUpTraffic {
         }
     }
 
-    long getReportCount() {
+    @Override
+    public long getReportCount() {
         return reportCount;
     }
 
     /** Sends a few requests, and now and then more than the gateway has credit for. Returns how many. */
-    int sendBurst() {
+    @Override
+    public int sendBurst() {
         if (sessions.get(0).getUnansweredCount() > MAX_UNANSWERED_PER_SESSION) {
             return 0;
         }

@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.NodeKind;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OrderPathWarmUpTest {
-    @Test
-    void shouldTradePrivatelyAndLeaveNoFiles(@TempDir Path dataDirectory) {
+    @ParameterizedTest
+    @EnumSource(names = {"REPLICA", "FIX_GATEWAY"})
+    void shouldTradePrivatelyAndLeaveNoFiles(NodeKind kind, @TempDir Path dataDirectory) {
         ClusterConfig config =
                 new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
         PrintStream log = System.err;
 
-        long reportCount = OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, null);
+        long reportCount = OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, kind, null);
 
         assertThat(reportCount).isPositive();
         assertThat(dataDirectory).isEmptyDirectory();
