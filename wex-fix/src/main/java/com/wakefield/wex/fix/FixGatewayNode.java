@@ -10,6 +10,7 @@ import com.wakefield.wex.fix.session.FixCounters;
 import com.wakefield.wex.fix.session.FixDirectory;
 import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.FixState;
+import com.wakefield.wex.fix.state.MemoryReserver;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
@@ -39,6 +40,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private final Optional<SSLContext> tlsContext;
     private final Replica<FixState> replica;
     private final FixPort port;
+    private final MemoryReserver memoryReserver;
     private final FixCounters counters = new FixCounters();
     private ClusterConfig config;
     private FixDirectory directory;
@@ -49,7 +51,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this(loop, disk, config, node, LogSizes.DEFAULTS, MAX_CL_ORD_ID_COUNT);
     }
 
-    FixGatewayNode(
+    public FixGatewayNode(
             EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes, int maxClOrdIdCount) {
         int shard = config.getFixShard(node);
         this.loop = loop;
@@ -60,6 +62,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.tlsContext = config.tls().createServerContext(Service.FIX);
         this.replica = new Replica<>(loop, disk, createOptions(node, logSizes), FixState::new, new Listener());
         this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
+        this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
         loop.addAgent(this::doWork);
     }
 
@@ -112,7 +115,15 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         if (server != null) {
             deliveredPosition = replica.getEndPosition();
         }
+        memoryReserver.poll();
+        long appliedPosition = replica.getAppliedPosition();
         int workCount = replica.doWork(nowNs);
+        // One call applies less than the sockets can deliver in an iteration. A backlog of saved entries would make
+        // every session busy, while input that waits in the sockets delays only the members that send most.
+        while (server != null && replica.getAppliedPosition() > appliedPosition) {
+            appliedPosition = replica.getAppliedPosition();
+            replica.doWork(nowNs);
+        }
         return server == null ? workCount : workCount + server.doWork(nowNs);
     }
 

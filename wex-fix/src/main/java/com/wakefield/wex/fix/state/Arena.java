@@ -20,6 +20,10 @@ final class Arena implements AutoCloseable {
 
     private static final int CHUNK_LENGTH = 1 << 20;
 
+    /** Above the C library's largest threshold for giving an allocation its own mapping. */
+    private static final int SLAB_LENGTH = 32 * CHUNK_LENGTH;
+
+    private final List<ByteBuffer> slabs = new ArrayList<>();
     private final List<UnsafeBuffer> chunks = new ArrayList<>();
     private final Long2LongHashMap freeListsByLength = new Long2LongHashMap(NULL);
     private long endAddress = Long.BYTES;
@@ -62,11 +66,29 @@ final class Arena implements AutoCloseable {
         return endAddress;
     }
 
+    /** Thread-safe. */
+    static ByteBuffer allocateSlab() {
+        return ByteBuffer.allocateDirect(SLAB_LENGTH);
+    }
+
+    /** Returns whether the reserve is running out. An arena that is hardly used needs none. */
+    boolean needsSlab() {
+        return getCapacity() - endAddress < Math.min(endAddress, SLAB_LENGTH);
+    }
+
+    /** Adds {@code slab}, whose length is a multiple of a chunk's, to the reserve. */
+    void addSlab(ByteBuffer slab) {
+        slabs.add(slab);
+        for (int offset = 0; offset < slab.capacity(); offset += CHUNK_LENGTH) {
+            chunks.add(new UnsafeBuffer(slab, offset, CHUNK_LENGTH));
+        }
+    }
+
     void writeTo(DataOutput output) throws IOException {
         output.writeLong(endAddress);
         LongMaps.write(output, freeListsByLength);
         byte[] bytes = new byte[getUsedLength(0)];
-        for (long address = 0; address < (long) chunks.size() * CHUNK_LENGTH; address += CHUNK_LENGTH) {
+        for (long address = 0; address + Long.BYTES < endAddress; address += CHUNK_LENGTH) {
             getBuffer(address).getBytes(0, bytes);
             output.write(bytes, 0, getUsedLength(address));
         }
@@ -75,16 +97,20 @@ final class Arena implements AutoCloseable {
     void readFrom(DataInput input) throws IOException {
         endAddress = input.readLong();
         LongMaps.read(input, freeListsByLength);
+        while (getCapacity() < endAddress) {
+            addSlab(endAddress > CHUNK_LENGTH ? allocateSlab() : ByteBuffer.allocateDirect(CHUNK_LENGTH));
+        }
         byte[] bytes = new byte[getUsedLength(0)];
         for (long address = 0; address + Long.BYTES < endAddress; address += CHUNK_LENGTH) {
             input.readFully(bytes, 0, getUsedLength(address));
-            addChunk().putBytes(0, bytes, 0, getUsedLength(address));
+            getBuffer(address).putBytes(0, bytes, 0, getUsedLength(address));
         }
     }
 
     @Override
     public void close() {
-        chunks.forEach(BufferUtil::free);
+        slabs.forEach(BufferUtil::free);
+        slabs.clear();
         chunks.clear();
     }
 
@@ -93,16 +119,14 @@ final class Arena implements AutoCloseable {
             endAddress += CHUNK_LENGTH - getOffset(endAddress);
         }
         if (endAddress / CHUNK_LENGTH == chunks.size()) {
-            addChunk();
+            addSlab(ByteBuffer.allocateDirect(CHUNK_LENGTH));
         }
         endAddress += length;
         return endAddress - length;
     }
 
-    private UnsafeBuffer addChunk() {
-        UnsafeBuffer chunk = new UnsafeBuffer(ByteBuffer.allocateDirect(CHUNK_LENGTH));
-        chunks.add(chunk);
-        return chunk;
+    private long getCapacity() {
+        return (long) chunks.size() * CHUNK_LENGTH;
     }
 
     private int getUsedLength(long chunkAddress) {

@@ -148,6 +148,10 @@ public final class FixState implements StateMachine {
         arena.close();
     }
 
+    Arena getArena() {
+        return arena;
+    }
+
     Listener getListener() {
         return listener;
     }
