@@ -80,7 +80,7 @@ Both make the same trades. The matcher also decodes, deduplicates, validates and
 ## Memory and slow inputs
 
 `benchmarks/matcher-day`: native memory stayed at 748,800 bytes over 3.5 billion messages with 1,000 resting orders, and at
-171,691,712 bytes over 300 million with 2 million. The full day at 2 million orders takes hours and has not been run.
+171,691,712 bytes over 300 million with 2 million.
 
 `benchmarks/matcher-extremes`, without reserved capacity, at load average 35. An empty input's maximum was 164 us in this run. At
 load average 116 it was 16 ms, and the maxima below reached 72 ms, so they do not separate the engine from the scheduler.
@@ -201,3 +201,9 @@ That leaves 1.9, 2.7 and 2.8 ms, and 2.5, 3.8 and 3.8 ms. About 60% is prefetchi
   waits, a hot symbol soon stops every session, which is today's pause. Snapshots and publishers would also hold half-swept books.
 - *Cancel the remainder after N fills.* It is simple, but changes ordinary matching. Collars and size limits give operators that choice.
 - *Release filled orders in later inputs.* It saves three of the seven lines, and bounds nothing.
+
+## A full day on deep books
+
+`benchmarks/matcher-day` now sends entries of 64 inputs into reserved capacity, as a replica gets them. At commit 9770fd7, 3.5 billion
+messages on 2 million orders in 2,000 books took 52 minutes, about half of it in the generator. Native memory was the reserved 216,000,064 bytes
+at all 20 samples. The heap, mostly the generator's, was 121 MB at the first sample and 120 MB at the others.
