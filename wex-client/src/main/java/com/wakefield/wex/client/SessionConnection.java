@@ -25,15 +25,14 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Pacing;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
-    private static final ConnectionOptions CONNECTION_OPTIONS = new ConnectionOptions(
-            256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), Pacing.MEMBER_CONNECTION);
+    private static final ConnectionOptions CONNECTION_OPTIONS =
+            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), true);
 
     private final SessionOptions options;
     private final SessionListener listener;

@@ -1,17 +1,26 @@
 package com.wakefield.wex.gateway;
 
 /**
- * Lets one partition of a gateway hedge at a time. If the gateway's own network is the bottleneck, all of its report
- * sources seem slow, and a second source for each would double the traffic.
+ * Lets a quarter of a gateway's partitions hedge at a time. If the gateway's own network is the bottleneck, all of its
+ * report sources seem slow, and a second source for each would double the traffic.
  */
 final class HedgeLimiter {
-    private long nextHedgeNs = Long.MIN_VALUE;
+    private final int maxHedgeCount;
+    private int hedgeCount;
 
-    boolean tryStartHedge(long nowNs, long durationNs) {
-        boolean allowed = nowNs >= nextHedgeNs;
-        if (allowed) {
-            nextHedgeNs = nowNs + durationNs;
-        }
-        return allowed;
+    HedgeLimiter(int partitionCount) {
+        this.maxHedgeCount = Math.max(2, partitionCount / 4);
+    }
+
+    boolean hasCapacity() {
+        return hedgeCount < maxHedgeCount;
+    }
+
+    void onHedgeStart() {
+        hedgeCount++;
+    }
+
+    void onHedgeEnd() {
+        hedgeCount--;
     }
 }

@@ -42,7 +42,14 @@ final class PartitionClient {
     private static final long MAX_BURST_DURATION_NS = MILLISECONDS.toNanos(100);
     private static final long EXPIRY_INTERVAL_NS = MICROSECONDS.toNanos(250);
 
+    /**
+     * The primary's acknowledgements overtake reports on a saturated network. Without this limit over all partitions,
+     * reports would queue until the replicas skip them, and their replays would add to the traffic.
+     */
+    private static final int MAX_TOTAL_UNANSWERED_COUNT = 65_536;
+
     private final EventLoop loop;
+    private final int maxUnansweredCount;
     private final int index;
     private final ReportRouter reportRouter = new ReportRouter();
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
@@ -62,6 +69,7 @@ final class PartitionClient {
     PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index, HedgeLimiter hedgeLimiter) {
         this.loop = loop;
         this.index = index;
+        this.maxUnansweredCount = MAX_TOTAL_UNANSWERED_COUNT / config.getPartitionCount();
         this.window = new InputWindow(loop.getStageLatencies());
         this.linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.expiryTimer = loop.createTimer(this::expireHeldOrders);
@@ -102,7 +110,7 @@ final class PartitionClient {
     }
 
     boolean hasCredit() {
-        return primary != null && window.hasCredit();
+        return primary != null && window.hasCredit() && sourceSelector.getUnansweredCount() < maxUnansweredCount;
     }
 
     /**

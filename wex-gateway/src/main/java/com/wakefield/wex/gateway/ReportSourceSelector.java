@@ -38,6 +38,8 @@ final class ReportSourceSelector {
     private final Timer hedgeTimer;
     private int backupPreference;
     private long epoch;
+    private long acknowledgedSequence;
+    private long answeredSequence;
     private long expectedSequence;
     private long checkedSequence;
     private int lagCheckCount;
@@ -81,8 +83,18 @@ final class ReportSourceSelector {
         return creditPerMs;
     }
 
+    /** Returns the number of acknowledged inputs whose answers have not arrived from a source. */
+    long getUnansweredCount() {
+        return acknowledgedSequence - answeredSequence;
+    }
+
     /** Some replica has acknowledged the inputs up to {@code linkSequence}. */
     void onAck(long linkSequence) {
+        acknowledgedSequence = Math.max(acknowledgedSequence, linkSequence);
+        List<ReplicaLink> sources = router.getSources();
+        for (int index = 0; index < sources.size(); index++) {
+            answeredSequence = Math.max(answeredSequence, sources.get(index).getAcknowledgedSequence());
+        }
         if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isOnlySourceBehind(linkSequence)) {
             expectedSequence = linkSequence;
             lagCheckCount = 0;
@@ -101,6 +113,7 @@ final class ReportSourceSelector {
         if (!isOnlySourceBehind(expectedSequence)) {
             watchNewestAck();
         } else if (decideHedge()) {
+            hedgeLimiter.onHedgeStart();
             hedgeTimer.schedule(HEDGE_DURATION_NS);
             select(epoch);
         } else {
@@ -113,11 +126,8 @@ final class ReportSourceSelector {
         boolean stalled = isOnlySourceBehind(checkedSequence + 1);
         lastProgressNs = stalled ? lastProgressNs : nowNs;
         long roundTripNs = router.getSources().get(0).getConnection().getRoundTripNs();
-        if (nowNs - lastProgressNs > STALL_ROUND_TRIP_COUNT * roundTripNs) {
-            return true;
-        }
-        return (stalled || lagCheckCount >= MAX_LAG_CHECK_COUNT)
-                && hedgeLimiter.tryStartHedge(nowNs, HEDGE_DURATION_NS);
+        return nowNs - lastProgressNs > STALL_ROUND_TRIP_COUNT * roundTripNs
+                || ((stalled || lagCheckCount >= MAX_LAG_CHECK_COUNT) && hedgeLimiter.hasCapacity());
     }
 
     private void watchNewestAck() {
@@ -127,6 +137,7 @@ final class ReportSourceSelector {
     }
 
     private void endHedge() {
+        hedgeLimiter.onHedgeEnd();
         List<ReplicaLink> sources = router.getSources();
         if (sources.size() == 2
                 && sources.get(1).getAcknowledgedSequence() > sources.get(0).getAcknowledgedSequence()) {

@@ -26,8 +26,8 @@ class WritePacingTest {
     void shouldCombineWritesAtBothEndsOfASlowLink() {
         connect("server", 1_000_000, ConnectionOptions.INTERNAL);
 
-        assertThat(countDelayedMessages(clientProcess, client, server)).isBetween(750, 850);
-        assertThat(countDelayedMessages(serverProcess, server, client)).isBetween(750, 850);
+        assertThat(countDelayedMessages(clientProcess, client, server)).isBetween(600, 800);
+        assertThat(countDelayedMessages(serverProcess, server, client)).isBetween(600, 800);
     }
 
     @Test

@@ -204,7 +204,7 @@ public final class Connection {
             closeSocket(disconnect.reason(), frame.getPayloadText(disconnect));
         } else if (frame.getType() != HeartbeatDecoder.TEMPLATE_ID) {
             handler.onFrame(this, frame);
-        } else if (state == State.OPEN && options.pacing() != Pacing.NONE) {
+        } else if (state == State.OPEN && options.allowsPacing()) {
             probe.onHeartbeat(frame, loop.getNowNs());
             paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
         }
@@ -234,7 +234,7 @@ public final class Connection {
             output.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            loop.scheduleFlush(this, paced ? options.pacing() : Pacing.NONE);
+            loop.scheduleFlush(this, paced);
         }
         return output.claim(length);
     }

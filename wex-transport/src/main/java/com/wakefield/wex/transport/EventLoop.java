@@ -110,7 +110,7 @@ public final class EventLoop implements AutoCloseable {
         ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, handler);
         Endpoint target = redirects.resolveEndpoint(endpoint);
         Connection connection = new Connection(this, network.connect(target), options, handshake);
-        if (options.pacing() != Pacing.NONE && !Endpoint.isLoopback(target.host())) {
+        if (options.allowsPacing() && !Endpoint.isLoopback(target.host())) {
             connection.enableProbes();
         }
         return connection;
@@ -174,9 +174,9 @@ public final class EventLoop implements AutoCloseable {
         return frameReader;
     }
 
-    void scheduleFlush(Connection connection, Pacing pacing) {
-        if (pacing != Pacing.NONE) {
-            pacer.scheduleFlush(connection, pacing);
+    void scheduleFlush(Connection connection, boolean paced) {
+        if (paced) {
+            pacer.scheduleFlush(connection);
         } else {
             connection.addToFlushQueue(unflushedConnections);
         }

@@ -17,16 +17,15 @@ final class WritePacer {
     static final long MIN_PACED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
 
     private static final long ROUND_COST_NS = MICROSECONDS.toNanos(150);
+    private static final long WRITE_COST_NS = MICROSECONDS.toNanos(20);
 
     /** Lets a few rounds follow each other without a delay. */
     private static final long BURST_ALLOWANCE_NS = MICROSECONDS.toNanos(500);
 
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
-    private long pendingCostNs;
     private long nextRoundNs = Long.MIN_VALUE;
 
-    void scheduleFlush(Connection connection, Pacing pacing) {
-        pendingCostNs += pacing.getWriteCostNs();
+    void scheduleFlush(Connection connection) {
         connection.addToFlushQueue(unflushedConnections);
     }
 
@@ -41,8 +40,7 @@ final class WritePacer {
             return 0;
         }
         int writeCount = unflushedConnections.size();
-        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + pendingCostNs;
-        pendingCostNs = 0;
+        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + writeCount * WRITE_COST_NS;
         Connection.flushAll(unflushedConnections);
         return writeCount;
     }
