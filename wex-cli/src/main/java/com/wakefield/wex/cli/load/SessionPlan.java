@@ -32,6 +32,9 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
     private static final double SECONDS_PER_MESSAGE = 0.25e-6;
     private static final double SECONDS_PER_FIX_MESSAGE = 3e-6;
 
+    /** A virtual network's cost depends on bytes too, so the fastest session needs a gateway to itself. */
+    private static final double NETWORK_SECONDS_PER_MESSAGE = 4e-6;
+
     /** Returns the sessions of this process. Every shard computes the same split, whatever its machine. */
     static List<SessionPlan> planShard(ClusterConfig config, LoadOptions options, Traffic traffic) {
         Shard shard = options.findSessionShard().orElse(null);
@@ -73,9 +76,10 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
      */
     double estimateCores() {
         double batchRate = -Math.expm1(-peakRate * BATCH_INTERVAL_SECONDS) / BATCH_INTERVAL_SECONDS;
+        double secondsPerMessage = (account.protocol().isFix() ? SECONDS_PER_FIX_MESSAGE : SECONDS_PER_MESSAGE)
+                + (Endpoint.isLoopback(gateways.get(0).host()) ? 0 : NETWORK_SECONDS_PER_MESSAGE);
         // The extra batch stands for heartbeats, so that idle sessions are spread too.
-        return (batchRate + 1) * SECONDS_PER_BATCH
-                + peakRate * (account.protocol().isFix() ? SECONDS_PER_FIX_MESSAGE : SECONDS_PER_MESSAGE);
+        return (batchRate + 1) * SECONDS_PER_BATCH + peakRate * secondsPerMessage;
     }
 
     /** Returns the first {@code count} accounts of {@code protocol}, as {@code option} requests. */
@@ -120,12 +124,18 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
      */
     static List<List<SessionPlan>> splitByCost(List<SessionPlan> sessions, int groupCount) {
         List<List<SessionPlan>> groups = createGroups(groupCount);
-        double coresPerGroup = estimateTotalCores(sessions) / groupCount;
-        double cumulativeCores = 0;
+        double remainingCores = estimateTotalCores(sessions);
+        double groupCores = 0;
+        int groupIndex = 0;
         for (SessionPlan session : sessions) {
             double cores = session.estimateCores();
-            groups.get((int) ((cumulativeCores + cores / 2) / coresPerGroup)).add(session);
-            cumulativeCores += cores;
+            if (groupCores > 0 && groupCores + cores / 2 > remainingCores / (groupCount - groupIndex)) {
+                remainingCores -= groupCores;
+                groupCores = 0;
+                groupIndex++;
+            }
+            groups.get(groupIndex).add(session);
+            groupCores += cores;
         }
         return groups;
     }

@@ -74,6 +74,11 @@ class SessionPlanTest {
                 .containsExactlyInAnyOrder(500_000.0, 500_000.0, 250_000.0, 250_000.0);
     }
 
+    @Test
+    void shouldLeaveNoShardEmptyWhenOneSessionExceedsAShare() {
+        assertThat(SessionPlan.splitByCost(sessions, 150)).noneMatch(List::isEmpty);
+    }
+
     private List<SessionPlan> planShard(String shard) {
         LoadOptions options =
                 LoadOptions.parse(("--output=unused --profile=surge --rate=1500000 --shard=" + shard).split(" "));
