@@ -10,8 +10,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -27,7 +28,7 @@ abstract class SystemTestBase {
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
 
     private static final int PORTS_PER_CLUSTER = 100;
-    private static final List<Integer> ALLOCATED_BASE_PORTS = new ArrayList<>();
+    private static final Map<Integer, SystemTestBase> TESTS_BY_BASE_PORT = new ConcurrentHashMap<>();
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path workingDirectory;
@@ -40,17 +41,20 @@ abstract class SystemTestBase {
         if (ClusterDirectory.exists(workingDirectory.resolve("D"))) {
             runWex("cluster stop --dir D");
         }
+        TESTS_BY_BASE_PORT.values().removeIf(this::equals);
     }
 
     /** Returns a --base-port option. A concurrent test's ports look free while its cluster is starting or stopped. */
-    static synchronized String allocatePorts() {
-        int basePort = IntStream.generate(() -> LoopbackPorts.findFreeRange(PORTS_PER_CLUSTER))
-                .filter(port ->
-                        ALLOCATED_BASE_PORTS.stream().allMatch(other -> Math.abs(port - other) >= PORTS_PER_CLUSTER))
-                .findFirst()
-                .orElseThrow();
-        ALLOCATED_BASE_PORTS.add(basePort);
-        return " --base-port " + basePort;
+    String allocatePorts() {
+        synchronized (TESTS_BY_BASE_PORT) {
+            int basePort = IntStream.generate(() -> LoopbackPorts.findFreeRange(PORTS_PER_CLUSTER))
+                    .filter(port -> TESTS_BY_BASE_PORT.keySet().stream()
+                            .allMatch(other -> Math.abs(port - other) >= PORTS_PER_CLUSTER))
+                    .findFirst()
+                    .orElseThrow();
+            TESTS_BY_BASE_PORT.put(basePort, this);
+            return " --base-port " + basePort;
+        }
     }
 
     WexProcess startWex(String commandLine) {
