@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
@@ -58,19 +59,20 @@ public final class CpuAffinity implements AutoCloseable {
 
     /** Gives the calling thread a free dedicated CPU, or all CPUs if other processes have claimed them all. */
     public synchronized void pinCurrentThread() {
-        if (dedicatedCpus.isEmpty()) {
-            return;
+        if (!dedicatedCpus.isEmpty()) {
+            setThreadCpus(claimCpu(dedicatedCpus).orElse(allCpus));
         }
-        List<Integer> cpus = dedicatedCpus.stream()
-                .filter(this::tryClaim)
-                .findFirst()
-                .map(List::of)
-                .orElse(allCpus);
-        try {
-            runTaskset("-pc", cpus, "/proc/thread-self");
-        } catch (IOException e) {
-            LOG.warn("cannot pin thread {}: {}", Thread.currentThread().getName(), e.getMessage());
-        }
+    }
+
+    /**
+     * Keeps the calling thread on one shared CPU that no other event loop has claimed, if any is left. When most CPUs
+     * of a host are busy, Linux does not search for an idle one at a wake-up, and loops that wake each other end up on
+     * one CPU.
+     */
+    public synchronized void pinToSharedCpu() {
+        List<Integer> sharedCpus = new ArrayList<>(allCpus.subList(0, allCpus.size() - dedicatedCpus.size()));
+        Collections.reverse(sharedCpus);
+        claimCpu(sharedCpus).ifPresent(CpuAffinity::setThreadCpus);
     }
 
     /** Gives every thread of this process all of its original CPUs again. */
@@ -102,6 +104,18 @@ public final class CpuAffinity implements AutoCloseable {
                 .filter(mask::testBit)
                 .boxed()
                 .toList();
+    }
+
+    private Optional<List<Integer>> claimCpu(List<Integer> cpus) {
+        return cpus.stream().filter(this::tryClaim).findFirst().map(List::of);
+    }
+
+    private static void setThreadCpus(List<Integer> cpus) {
+        try {
+            runTaskset("-pc", cpus, "/proc/thread-self");
+        } catch (IOException e) {
+            LOG.warn("cannot pin thread {}: {}", Thread.currentThread().getName(), e.getMessage());
+        }
     }
 
     private boolean tryClaim(int cpu) {

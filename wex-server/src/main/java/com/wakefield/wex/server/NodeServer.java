@@ -167,6 +167,8 @@ public final class NodeServer {
         CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
         if (spinNs > 0) {
             affinity.pinCurrentThread();
+        } else if (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY) {
+            affinity.pinToSharedCpu();
         }
         if (matcherExecutor != null) {
             CompletableFuture.runAsync(affinity::pinCurrentThread, matcherExecutor)

@@ -8,6 +8,7 @@ import com.wakefield.wex.cli.load.feed.SubscriberGroup;
 import com.wakefield.wex.cli.load.feed.SubscriberLoad;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.server.CpuAffinity;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
@@ -121,7 +122,10 @@ public final class LoadRun implements AutoCloseable {
         senders.prepareSources(traffic);
         connectSubscribers();
         historyEvictor = new HistoryEvictor(options.output);
-        senders.pinThreads();
+        CpuAffinity affinity = senders.pinThreads();
+        if (subscribers != null) {
+            subscribers.pinThreads(affinity);
+        }
         // Empties the young generation, so that no collection has to copy the sessions during the run.
         System.gc();
         Duration delay = options.startAt == null ? START_DELAY : Duration.between(Instant.now(), options.startAt);

@@ -78,11 +78,12 @@ final class SenderGroup implements AutoCloseable {
     }
 
     /** Gives each sending thread its own CPU, and moves all other threads off the cluster's, if the plan says so. */
-    void pinThreads() throws InterruptedException {
+    CpuAffinity pinThreads() throws InterruptedException {
         affinity = CpuAffinity.confineProcess(settings.cpuPlan());
         for (Sender sender : senders) {
             awaitResult(sender.pinThread(affinity));
         }
+        return affinity;
     }
 
     void startSending(long startNs) {

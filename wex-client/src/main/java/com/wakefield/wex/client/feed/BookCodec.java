@@ -27,9 +27,9 @@ public final class BookCodec {
     public DirectBuffer encodeImage(Book book) {
         cursor.clear();
         cursor.write(book.getSequence());
-        cursor.write(RESERVED);
+        cursor.writeSmall(RESERVED);
         cursor.write(book.getTimestampNs());
-        cursor.write(book.getStatus().getCode());
+        cursor.writeSmall(book.getStatus().getCode());
         cursor.write(book.getVolume());
         cursor.write(book.getTradeCount());
         cursor.write(book.getLastTradePrice());
@@ -67,12 +67,12 @@ public final class BookCodec {
     }
 
     private void encodeSide(BookSide side, int direction) {
-        cursor.write(RESERVED);
-        cursor.write(getLevelMask(side.getLevelCount()));
+        cursor.writeSmall(RESERVED);
+        cursor.writeSmall(getLevelMask(side.getLevelCount()));
         for (int level = 0; level < side.getLevelCount(); level++) {
             cursor.write(level == 0 ? side.getPrice(0) : direction * (side.getPrice(level) - side.getPrice(level - 1)));
             cursor.write(side.getQuantity(level));
-            cursor.write(side.getOrderCount(level));
+            cursor.writeSmall(side.getOrderCount(level));
         }
     }
 

@@ -30,6 +30,15 @@ final class VarintCursor {
         offset = 0;
     }
 
+    /** Like {@link #write}, and faster for a field that nearly always fits one byte. */
+    void writeSmall(long value) {
+        if (value >>> BITS_PER_BYTE == 0) {
+            buffer.putByte(offset++, (byte) value);
+        } else {
+            write(value);
+        }
+    }
+
     void write(long value) {
         long remaining = value;
         if (remaining >>> BITS_PER_WORD != 0) {

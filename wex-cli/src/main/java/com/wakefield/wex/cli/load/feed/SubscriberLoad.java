@@ -7,6 +7,7 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.server.CpuAffinity;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,6 +63,11 @@ public final class SubscriberLoad implements AutoCloseable {
             CloseHelper.quietClose(load);
             throw e;
         }
+    }
+
+    /** Spreads the threads over the shared CPUs that publishers and relays have left free. */
+    public void pinThreads(CpuAffinity affinity) {
+        threads.forEach(thread -> thread.runAndWait(affinity::pinToSharedCpu));
     }
 
     /** Starts to sample staleness. */

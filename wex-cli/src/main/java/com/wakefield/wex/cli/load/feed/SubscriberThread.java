@@ -72,6 +72,10 @@ final class SubscriberThread {
         joinFuture(CompletableFuture.anyOf(connected, ended));
     }
 
+    void runAndWait(Runnable task) {
+        joinFuture(CompletableFuture.anyOf(CompletableFuture.runAsync(task, loop::execute), ended));
+    }
+
     void markPeakStart() {
         loop.execute(() -> inPeak = true);
     }
