@@ -49,7 +49,7 @@ final class PublisherBooks implements BookSource {
 
     private int nextSlice;
     private int listedBookCount;
-    private long lastEntryTimestampNs;
+
     private boolean current;
 
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
@@ -80,7 +80,7 @@ final class PublisherBooks implements BookSource {
 
     /** Notes that the matcher has applied an entry. */
     void onEntryApplied(long timestampNs) {
-        lastEntryTimestampNs = timestampNs;
+
         for (int slice = 0; slice < SLICE_COUNT; slice++) {
             if (sliceChangedSinceNs[slice] == 0) {
                 sliceChangedSinceNs[slice] = timestampNs;
@@ -95,8 +95,7 @@ final class PublisherBooks implements BookSource {
     @Override
     public void onRequestedDepthChange(int topicIndex) {
         if (isPublished(topicIndex)) {
-            long changedSinceNs = sliceChangedSinceNs[topicIndex / BATCH_CAPACITY % SLICE_COUNT];
-            publishBook(topicIndex, changedSinceNs != 0 ? changedSinceNs : lastEntryTimestampNs);
+            publishBook(topicIndex, sliceChangedSinceNs[topicIndex / BATCH_CAPACITY % SLICE_COUNT]);
         }
     }
 

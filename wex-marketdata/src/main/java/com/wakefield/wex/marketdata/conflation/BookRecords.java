@@ -35,6 +35,7 @@ public final class BookRecords {
     private static final int WORDS_PER_CACHE_LINE = 8;
     private static final long STALE_BIT = 1;
 
+    public static final long SEQUENCE_MASK = 1L << SEQUENCE_WORD;
     public static final int WORD_COUNT = BIDS_WORD + WORDS_PER_LEVEL * Book.MAX_DEPTH;
 
     private long[] words = new long[0];

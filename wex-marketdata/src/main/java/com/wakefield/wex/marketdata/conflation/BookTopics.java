@@ -19,6 +19,9 @@ public final class BookTopics {
 
     private static final int HISTORY_ENTRY_LENGTH = 2;
 
+    /** The change time of a version that differs only in its depth or staleness. */
+    private static final long NO_EVENT = -1;
+
     private final BookSource source;
     private final Long2LongHashMap indexesBySymbol = new Long2LongHashMap(NO_TOPIC);
     private final BookRecords records = new BookRecords();
@@ -78,9 +81,17 @@ public final class BookTopics {
         return scratchBook;
     }
 
-    /** Returns a lower bound on the timestamps of the events after {@code version}, or 0 if it is no longer known. */
+    /** Returns a lower bound on the timestamps of the events after {@code version}, or 0 if none is known. */
     public long getChangedSinceNs(int topicIndex, long version) {
-        return isInHistory(topicIndex, version) ? history[getHistoryIndex(topicIndex, version + 1)] : 0;
+        if (isInHistory(topicIndex, version)) {
+            for (long next = version + 1; next <= versions[topicIndex]; next++) {
+                long changedSinceNs = history[getHistoryIndex(topicIndex, next)];
+                if (changedSinceNs != NO_EVENT) {
+                    return changedSinceNs;
+                }
+            }
+        }
+        return 0;
     }
 
     /** Returns a mask that includes every word of the topic's record that has changed after {@code version}. */
@@ -117,7 +128,7 @@ public final class BookTopics {
 
     void addVersion(int topicIndex, int depth, long wordMask, long changedSinceNs) {
         int historyIndex = getHistoryIndex(topicIndex, ++versions[topicIndex]);
-        history[historyIndex] = changedSinceNs;
+        history[historyIndex] = (wordMask & BookRecords.SEQUENCE_MASK) == 0 ? NO_EVENT : changedSinceNs;
         // Children have not received the changes of levels that were unavailable.
         history[historyIndex + 1] = depth > availableDepths[topicIndex] ? BookRecords.getWordMask(depth) : wordMask;
         setAvailableDepth(topicIndex, depth);

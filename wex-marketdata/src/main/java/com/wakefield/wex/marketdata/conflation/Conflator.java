@@ -75,7 +75,7 @@ public final class Conflator {
      * Makes a topic's record a new version. Subscribers are sent it later, from the event loop.
      *
      * @param depth the number of levels per side that are valid in the record
-     * @param wordMask includes the words of the record that have changed
+     * @param wordMask includes the words of the record that have changed, and the sequence only if it has
      * @param changedSinceNs a lower bound on the timestamps of this change and all later ones, or 0 if unknown
      */
     public void markChanged(int topicIndex, int depth, long wordMask, long changedSinceNs) {

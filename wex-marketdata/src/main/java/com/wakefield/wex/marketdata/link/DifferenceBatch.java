@@ -114,15 +114,19 @@ final class DifferenceBatch {
     }
 
     private long applyBook(int topicIndex, int depth) {
+        long previousSequence = records.getSequence(topicIndex);
         long baseSequence = readInteger();
-        if (baseSequence != records.getSequence(topicIndex) && baseSequence != 0) {
+        if (baseSequence != previousSequence && baseSequence != 0) {
             throw new ProtocolException("a difference of " + Symbols.decode(topics.getSymbol(topicIndex))
-                    + " has base sequence " + baseSequence + ", expected " + records.getSequence(topicIndex));
+                    + " has base sequence " + baseSequence + ", expected " + previousSequence);
         }
         long previousTimestampNs = records.getTimestampNs(topicIndex);
         long wordMask = readInteger() & BookRecords.getWordMask(depth);
         for (long remaining = wordMask; remaining != 0; remaining &= remaining - 1) {
             records.setWord(topicIndex, Long.numberOfTrailingZeros(remaining), readInteger());
+        }
+        if (records.getSequence(topicIndex) == previousSequence) {
+            wordMask &= ~BookRecords.SEQUENCE_MASK;
         }
         long changedSinceNs = records.getTimestampNs(topicIndex) - readInteger();
         conflator.markChanged(topicIndex, depth, wordMask, changedSinceNs != 0 ? changedSinceNs : previousTimestampNs);
@@ -136,6 +140,8 @@ final class DifferenceBatch {
                 throw new ProtocolException("BookDifferences has the unknown topic ID " + topicIndex);
             }
             loadedSum += records.loadTop(topicIndex);
+            // Loads topic 0 again for a top of book, which avoids an unpredictable branch.
+            loadedSum += records.loadDeepLevels(topicIndex * (getKey(index) & 1));
         }
     }
 
