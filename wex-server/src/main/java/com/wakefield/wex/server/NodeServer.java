@@ -164,12 +164,7 @@ public final class NodeServer {
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         // The JVM skips the collection if another thread is loading a class, as the HTTP thread does for a request.
         httpServer.getExecutor().submit(System::gc).syncUninterruptibly();
-        CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
-        if (spinNs > 0) {
-            affinity.pinCurrentThread();
-        } else if (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY) {
-            affinity.pinToSharedCpu();
-        }
+CpuAffinity affinity = pinEventLoop(cpuPlan, nodeConfig.kind(), spinNs);
         if (matcherExecutor != null) {
             CompletableFuture.runAsync(affinity::pinCurrentThread, matcherExecutor)
                     .join();
@@ -184,7 +179,13 @@ public final class NodeServer {
         affinity.restoreProcess();
     }
 
-    private void applyVersion(EventLoop loop, ManagedNode node, int tradingDay, ConfigVersion newVersion) {
+    private static CpuAffinity pinEventLoop(CpuPlan cpuPlan, NodeKind kind, long spinNs) {
+CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
+if (spinNs > 0) { affinity.pinCurrentThread(); } else if (kind == NodeKind.PUBLISHER || kind == NodeKind.RELAY) { affinity.pinToSharedCpu(); }
+return affinity;
+}
+
+private void applyVersion(EventLoop loop, ManagedNode node, int tradingDay, ConfigVersion newVersion) {
         ConfigVersion oldVersion = version;
         version = newVersion;
         hasDayEnded =
