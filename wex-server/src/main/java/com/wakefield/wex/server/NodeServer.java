@@ -164,7 +164,7 @@ public final class NodeServer {
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         // The JVM skips the collection if another thread is loading a class, as the HTTP thread does for a request.
         httpServer.getExecutor().submit(System::gc).syncUninterruptibly();
-CpuAffinity affinity = pinEventLoop(cpuPlan, nodeConfig.kind(), spinNs);
+        CpuAffinity affinity = pinEventLoop(cpuPlan, nodeConfig.kind(), spinNs);
         if (matcherExecutor != null) {
             CompletableFuture.runAsync(affinity::pinCurrentThread, matcherExecutor)
                     .join();
@@ -180,12 +180,16 @@ CpuAffinity affinity = pinEventLoop(cpuPlan, nodeConfig.kind(), spinNs);
     }
 
     private static CpuAffinity pinEventLoop(CpuPlan cpuPlan, NodeKind kind, long spinNs) {
-CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
-if (spinNs > 0) { affinity.pinCurrentThread(); } else if (kind == NodeKind.PUBLISHER || kind == NodeKind.RELAY) { affinity.pinToSharedCpu(); }
-return affinity;
-}
+        CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
+        if (spinNs > 0) {
+            affinity.pinCurrentThread();
+        } else if (kind == NodeKind.PUBLISHER || kind == NodeKind.RELAY) {
+            affinity.pinToSharedCpu();
+        }
+        return affinity;
+    }
 
-private void applyVersion(EventLoop loop, ManagedNode node, int tradingDay, ConfigVersion newVersion) {
+    private void applyVersion(EventLoop loop, ManagedNode node, int tradingDay, ConfigVersion newVersion) {
         ConfigVersion oldVersion = version;
         version = newVersion;
         hasDayEnded =
