@@ -1,0 +1,40 @@
+# Feed failover within the one-second limit
+
+## Problem
+
+`wex check` found `FEED_CATCH_UP` violations in five of eight failovers at the peak, with a frozen relay, after a frozen tier, and when
+all publishers restarted.
+
+## Causes
+
+| Cause | Change |
+|---|---|
+| Publishers and relays ran near a full core, so a backlog outlasted the peak. I inferred this, and did not reproduce the old runs | See [feed-latency.md](feed-latency.md) |
+| A publisher left a replica only after 600 ms of silence, and never left one that lagged | Every replica sends its saved position each 50 ms. The follower ranks them by it, and measures its own lag against the highest |
+| The load's stalling subscribers added their 5 s stall to the silence timeout | `FeedClient.setReadEnabled` suspends the timeout instead |
+| 750 ms of silence and 200 ms of backoff | 400 and 50 ms. Heartbeats are timed from the last write, so a server is silent for 300 ms at most at the same cost |
+| A relay without upstream kept its subscribers for up to 10 s | The relay probes its siblings, and tells its subscribers to move only if the outage is its own. Probing by every subscriber would be a storm whenever a partition is lost |
+| After a thaw every subscriber requested all images again | It requests only the books that are still stale 250 ms later |
+
+`wex chaos` skipped the catch-up check if any node was unready. It now skips it only if the injected faults leave a partition without
+publishers or a tier without relays. Nine runs (127 faults, 40,000/s, two tiers, 8 cores) were all judged, and clean.
+
+## Not fixed
+
+**All publishers of a partition restart.** They must replay from their checkpoint, and can start only when a replica serves. A local
+copy of the journal would let them replay earlier, but costs each publisher 45 MB/s of writes at the peak. Reading from a recovering
+replica could show an unsaved entry.
+
+Subscribers of a frozen tier keep trying the other frozen relays: about six timed-out attempts each in ten seconds. They cannot know that
+the others are frozen too, and healthy ones were current 197 ms after the thaw regardless.
+
+## Changed tests and workloads
+
+- `benchmarks/subscribers` with `FROZEN_TIER` makes the stalling tenth slow instead. Their deadlines fell into the freeze.
+- A rate-limited load subscriber reads its first 100 ms of bytes as they arrive, instead of waiting 100 ms between handshake messages.
+- `shouldNotGoBackwardsOnARelayThatLags` has shorter waits, because the lagging relay now notices its silence after 250 ms.
+- `shouldDisconnectInsteadOfServingADamagedBlock` restarts the publisher, because recent blocks are served from memory.
+- `BookCodecTest`'s cases for differences moved to `DifferenceBatchTest` with the format.
+- The planted bug `publish-mid-sweep` is rewritten for the polling publisher, and `forget-skipped-versions` is new. Both are caught.
+- Tighter: the simulator's feed failover limit is 6 s instead of 12, a silent failure 500 ms instead of 750, and a cut-off relay 750 ms
+  instead of 12 s.
