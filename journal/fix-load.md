@@ -20,7 +20,7 @@ run. And raising the history version made the reader refuse version 1 until a re
 ## Faults
 
 On 14 busy cores, with 20 FIX sessions and 5,000 to 15,000 messages/s: two `fix-failover` runs, and 361 random faults on all kinds of
-node in six runs. No violation; two random runs and one scenario of the first batch, and one of the second, did not judge feed catch-up.
+node in six runs. No violation; four of the eight runs did not judge feed catch-up.
 Four random runs had an acknowledgement gap of 7 to 29 s, which was not traced. No faults were injected at 150,000/s.
 
 ## Speed

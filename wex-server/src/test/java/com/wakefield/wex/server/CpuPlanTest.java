@@ -45,12 +45,14 @@ class CpuPlanTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 5", "2, 11"})
-    void shouldDedicateCpusToFixGatewaysOnlyIfThereAreSeveralShards(int shardCount, int expectedCpuCount) {
+    @CsvSource({"1, 8, 5", "2, 16, 11"})
+    void shouldDedicateCpusToFixGatewaysOnlyIfThereAreSeveralShards(
+            int shardCount, int cpuCount, int expectedCpuCount) {
         List<NodeConfig> nodes =
                 NodePlanner.planNodes(new NodeCounts(1, 1, 1, List.of(1), shardCount), List.of(LOOPBACK), 7000);
 
-        assertThat(CpuPlan.forHost(nodes, LOOPBACK, 16).dedicatedCpuCount()).isEqualTo(expectedCpuCount);
+        assertThat(CpuPlan.forHost(nodes, LOOPBACK, cpuCount).dedicatedCpuCount())
+                .isEqualTo(expectedCpuCount);
     }
 
     @Test
