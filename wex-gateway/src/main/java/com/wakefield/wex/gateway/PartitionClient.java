@@ -48,6 +48,9 @@ final class PartitionClient {
      */
     private static final int MAX_TOTAL_UNANSWERED_COUNT = 65_536;
 
+    /** The fastest replica frees the window. In a lasting overload, a slower primary would fall ever further behind. */
+    static final int MAX_PRIMARY_LAG_COUNT = 8_192;
+
     private final EventLoop loop;
     private final int maxUnansweredCount;
     private final int index;
@@ -60,6 +63,7 @@ final class PartitionClient {
     private long linkId;
     private InputWindow window;
     private @Nullable ReplicaLink primary;
+    private long primaryMatchedSequence;
     private long epoch;
     private long seenEpoch;
     private long seenPosition;
@@ -110,7 +114,10 @@ final class PartitionClient {
     }
 
     boolean hasCredit() {
-        return primary != null && window.hasCredit() && sourceSelector.getUnansweredCount() < maxUnansweredCount;
+        return primary != null
+                && window.hasCredit()
+                && sourceSelector.getUnansweredCount() < maxUnansweredCount
+                && window.getFirstSequence() - primaryMatchedSequence < MAX_PRIMARY_LAG_COUNT;
     }
 
     /**
@@ -170,9 +177,8 @@ final class PartitionClient {
             seenEpoch = ack.appliedEpoch();
             seenPosition = ack.appliedPosition();
         }
-        int creditPerMs = primary == null ? 0 : Math.min(primary.getCreditPerMs(), sourceSelector.getCreditPerMs());
-        if (creditPerMs > 0) {
-            window.setCredit(creditPerMs);
+        if (primary != null) {
+            updateCredit(primary);
         }
         sourceSelector.onAck(ack.linkSequence());
         forwardHeldInputs();
@@ -197,6 +203,7 @@ final class PartitionClient {
         sourceSelector.select(epoch);
         if (primary != null && (primary != previousPrimary || epoch != previousEpoch)) {
             sendOpenLink(primary.getConnection(), epoch);
+            primaryMatchedSequence = window.getFirstSequence() - 1;
             window.resendAll(primary.getConnection());
             connectedLoginTokens.forEach(loginToken -> sendLoginPresence(loginToken, true));
             forwardHeldInputs();
@@ -234,6 +241,14 @@ final class PartitionClient {
         seenPosition = 0;
         reportRouter.disconnectMembers("partition " + index + " has been recovered; log in again");
         replicas.forEach(replica -> replica.getConnection().close());
+    }
+
+    private void updateCredit(ReplicaLink currentPrimary) {
+        primaryMatchedSequence = Math.max(primaryMatchedSequence, currentPrimary.getAcknowledgedSequence());
+        int creditPerMs = Math.min(currentPrimary.getCreditPerMs(), sourceSelector.getCreditPerMs());
+        if (creditPerMs > 0) {
+            window.setCredit(creditPerMs);
+        }
     }
 
     private void expireHeldOrders() {

@@ -70,6 +70,25 @@ class OverloadTest {
     }
 
     @Test
+    void shouldStopForwardingWhileThePrimaryIsFarBehindABackup() {
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getPrimary(0).host(), exchange.getGateway(0).host())
+                .setLatencyNs(200_000_000);
+        for (int orderId = 1; orderId <= 2 * PartitionClient.MAX_PRIMARY_LAG_COUNT; orderId++) {
+            member.enter(orderId, ACME, Side.BUY, 1);
+            if (orderId % 100 == 0) {
+                exchange.runForMs(1);
+            }
+        }
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .filteredOn(ReportType.ACCEPTED::equals)
+                .hasSizeBetween(8_000, 9_000);
+    }
+
+    @Test
     void shouldReplayFromDiskToAMemberThatStoppedReading() {
         int orderCount = 60_000;
         for (int orderId = 1; orderId <= orderCount; orderId++) {
