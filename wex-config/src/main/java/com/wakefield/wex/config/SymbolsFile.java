@@ -22,12 +22,20 @@ public final class SymbolsFile {
 
     private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,2}0*)?) ?%?");
 
+    /** SUM in upper case is a real symbol. */
+    private static final Pattern TOTAL_ROW_LABEL = Pattern.compile("((?i:(sub)?totals?|average)|[Ss]um):?");
+
     private SymbolsFile() {}
 
     /** Reads a user's or a workload's file. Partitions are unassigned; without a weight column every weight is 1. */
     public static List<Listing> read(Path file) {
         try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price")) {
-            return readRows(file, csv, () -> NodeConfig.NO_PARTITION);
+            List<Listing> listings = readRows(file, csv, () -> NodeConfig.NO_PARTITION);
+            String lastSymbol = listings.get(listings.size() - 1).symbol();
+            if (listings.size() > 1 && TOTAL_ROW_LABEL.matcher(lastSymbol).matches()) {
+                throw new InputException(file, "the last row, '" + lastSymbol + "', looks like a spreadsheet's total row; delete it, or move it up if it is a symbol");
+            }
+            return listings;
         }
     }
 

@@ -55,6 +55,20 @@ class SymbolsFileTest {
                 .hasMessageContainingAll("symbols.csv:5: ", expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Total", "TOTAL", "Totals:", "Sum", "Average"})
+    void shouldRefuseATotalRow(String label) {
+        assertThatThrownBy(() -> readText("symbol,reference_price\nAAA,1\nBBB,2\n\n" + label + ",3\n,\n"))
+                .hasMessageContainingAll("the last row, '" + label + "'", "total row");
+    }
+
+    @Test
+    void shouldAcceptSymbolsThatResembleATotalRow() throws IOException {
+        assertThat(readText("symbol,reference_price\nAAA,1\nTOTAL,1\nSUM,2\n"))
+                .extracting(Listing::symbol)
+                .containsExactly("AAA", "TOTAL", "SUM");
+    }
+
     @Test
     void shouldRefuseAnInvalidHeader() {
         assertThatThrownBy(() -> readText("title\nsymbol;price\nAAA;1\n"))
