@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -105,7 +106,7 @@ final class ReplicaLink implements ConnectionHandler {
         if (role != ReplicaRole.RECOVERING
                 || reason == DisconnectReason.PROTOCOL_ERROR
                 || reason == DisconnectReason.AUTHENTICATION_FAILED) {
-            LOG.warn("disconnected from {}: {}", name, message);
+            LOG.warn("disconnected from {}: {}", name, LinkErrors.describeError(reason, message));
         }
         role = ReplicaRole.RECOVERING;
         partition.onReplicaChange();

@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata.link;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.config.ClusterConfig;
@@ -168,7 +169,7 @@ public final class ParentLink {
         public void onConnectionError(Endpoint parent, DisconnectReason reason, String message) {
             switch (reason) {
                 case CLOSED, CONNECTION_LOST, TIMEOUT -> LOG.debug("{}: parent {}: {}", name, parent, message);
-                default -> LOG.warn("{}: parent {}: {}", name, parent, message);
+                default -> LOG.warn("{}: parent {}: {}", name, parent, LinkErrors.describeError(reason, message));
             }
         }
     }
