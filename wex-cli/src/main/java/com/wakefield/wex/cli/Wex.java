@@ -18,7 +18,9 @@ import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code wex} command. */
@@ -66,7 +68,16 @@ public final class Wex {
     private static CommandLine createCommandLine(List<Class<?>> subcommands) {
         CommandLine commandLine = new CommandLine(new Wex());
         subcommands.forEach(commandLine::addSubcommand);
-        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Wex::reportFailure);
+        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception)).setExecutionExceptionHandler(Wex::reportFailure);
+    }
+
+    /** Omits the usage text, which would scroll the cause off the screen. */
+    private static int reportUsageError(ParameterException exception) {
+        CommandLine commandLine = exception.getCommandLine();
+        commandLine.getErr().println("wex: " + exception.getMessage());
+        UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
+        commandLine.getErr().println("See '" + commandLine.getCommandSpec().qualifiedName() + " --help'.");
+        return CommandLine.ExitCode.USAGE;
     }
 
     private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult) {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code wex book}. */
-@Command(name = "book", description = "Print a symbol's book from the conflated feed.")
+@Command(name = "book", description = "Prints a symbol's book from the conflated feed.")
 public final class BookCommand implements Runnable, FeedListener {
     private static final long TIMEOUT_SECONDS = 10;
     private static final String ROW_FORMAT = "%7s %12s %12s";
