@@ -94,8 +94,7 @@ public final class FixDailyLimit {
     private JsonNode findFixGateway(String role) throws IOException {
         Process status = new ProcessBuilder(wex, "cluster", "status", "--json", "--dir", directory).start();
         return new ObjectMapper().readTree(status.getInputStream()).get("nodes").valueStream()
-                .filter(node -> node.get("kind").asText().equals("fix-gateway"))
-                .filter(node -> node.get("role").asText().equals(role))
+                .filter(node -> node.path("shard_role").asText().equals(role))
                 .findFirst()
                 .orElseThrow();
     }

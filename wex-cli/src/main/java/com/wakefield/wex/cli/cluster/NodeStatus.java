@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.transport.Node;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,6 +22,11 @@ record NodeStatus(
         OptionalLong pid,
         String dataDirectory,
         Optional<String> certificateError) {
+    /** Scripts take a {@code primary} or {@code backup} for a partition's, so a FIX shard's are reported separately. */
+    boolean hasShardRole() {
+        return node.kind() == NodeKind.FIX_GATEWAY && (role == Node.Role.PRIMARY || role == Node.Role.BACKUP);
+    }
+
     String formatRole() {
         return role == null ? "down" : EnumNames.format(role);
     }

@@ -7,6 +7,7 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Node;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -59,7 +60,12 @@ final class StatusCommand implements Callable<Integer> {
         if (node.kind().hasPartition()) {
             fields.put("partition", node.partition());
         }
-        fields.put("role", status.formatRole());
+        if (status.hasShardRole()) {
+            fields.put("role", EnumNames.format(Node.Role.UP));
+            fields.put("shard_role", status.formatRole());
+        } else {
+            fields.put("role", status.formatRole());
+        }
         fields.put("ready", status.ready());
         status.pid().ifPresent(pid -> fields.put("pid", pid));
         fields.put("data_dir", status.dataDirectory());
@@ -71,8 +77,7 @@ final class StatusCommand implements Callable<Integer> {
         TextTable table = new TextTable("NAME", "ROLE", "READY", "PID", "ENDPOINTS");
         for (NodeStatus status : statuses) {
             table.addRow(
-                    status.node().name(),
-                    status.formatRole(),
+                    status.node().name(), (status.hasShardRole() ? "shard-" : "") + status.formatRole(),
                     status.ready() ? "yes" : "no",
                     status.pid().isPresent() ? status.pid().getAsLong() : "",
                     getPublicEndpoints(status.node()).entrySet().stream()
