@@ -33,7 +33,10 @@ public final class SymbolsFile {
             List<Listing> listings = readRows(file, csv, () -> NodeConfig.NO_PARTITION);
             String lastSymbol = listings.get(listings.size() - 1).symbol();
             if (listings.size() > 1 && TOTAL_ROW_LABEL.matcher(lastSymbol).matches()) {
-                throw new InputException(file, "the last row, '" + lastSymbol + "', looks like a spreadsheet's total row; delete it, or move it up if it is a symbol");
+                throw new InputException(
+                        file,
+                        "the last row, '" + lastSymbol
+                                + "', looks like a spreadsheet's total row; delete it, or move it up if it is a symbol");
             }
             return listings;
         }

@@ -117,7 +117,7 @@ public final class NodeCommand implements Callable<Integer> {
             if (child.needsRestart()) {
                 return superviseNode(directory, cluster, node);
             }
-            progress.println(child.describeExit());
+            progress.println(child.wasTerminated() ? "stopped " + node.name() : child.describeExit());
             return CompletableFuture.completedFuture(null);
         });
     }

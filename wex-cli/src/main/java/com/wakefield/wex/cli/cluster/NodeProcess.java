@@ -16,6 +16,8 @@ import java.util.List;
 
 /** A node that runs as a child of this process, with its output appended to its log file. */
 public final class NodeProcess {
+    private static final int SIGTERM_EXIT_STATUS = 143;
+
     private final NodeConfig node;
     private final Path logFile;
     private final long logStartOffset;
@@ -56,6 +58,11 @@ public final class NodeProcess {
     /** Returns whether the process has ended, and has asked to be started again. */
     boolean needsRestart() {
         return !process.isAlive() && process.exitValue() == MaintenanceOperations.RESTART_EXIT_STATUS;
+    }
+
+    /** Returns whether SIGTERM ended the process, which is how a node stops cleanly. */
+    boolean wasTerminated() {
+        return process.exitValue() == SIGTERM_EXIT_STATUS;
     }
 
     /** Returns the exit status of the ended process, with the cause from its log. */
