@@ -20,8 +20,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
-import picocli.CommandLine.UnmatchedArgumentException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code wex} command. */
 @Command(
@@ -68,7 +68,10 @@ public final class Wex {
     private static CommandLine createCommandLine(List<Class<?>> subcommands) {
         CommandLine commandLine = new CommandLine(new Wex());
         subcommands.forEach(commandLine::addSubcommand);
-        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception)).setExecutionExceptionHandler(Wex::reportFailure);
+        return commandLine
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception))
+                .setExecutionExceptionHandler(Wex::reportFailure);
     }
 
     /** Omits the usage text, which would scroll the cause off the screen. */

@@ -1,7 +1,7 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;

@@ -77,7 +77,8 @@ final class StatusCommand implements Callable<Integer> {
         TextTable table = new TextTable("NAME", "ROLE", "READY", "PID", "ENDPOINTS");
         for (NodeStatus status : statuses) {
             table.addRow(
-                    status.node().name(), (status.hasShardRole() ? "shard-" : "") + status.formatRole(),
+                    status.node().name(),
+                    (status.hasShardRole() ? "shard-" : "") + status.formatRole(),
                     status.ready() ? "yes" : "no",
                     status.pid().isPresent() ? status.pid().getAsLong() : "",
                     getPublicEndpoints(status.node()).entrySet().stream()

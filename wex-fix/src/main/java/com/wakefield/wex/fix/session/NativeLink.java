@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
@@ -155,7 +155,10 @@ final class NativeLink implements ConnectionHandler {
         }
         close();
         if (retryDelayNs < MAX_RETRY_DELAY_NS && 2 * retryDelayNs >= MAX_RETRY_DELAY_NS) {
-            LOG.warn("{} cannot log in at an order gateway: {}", account.credentials(), LinkErrors.describeError(reason, message));
+            LOG.warn(
+                    "{} cannot log in at an order gateway: {}",
+                    account.credentials(),
+                    LinkErrors.describeError(reason, message));
         }
         gatewayIndex++;
         retryTimer.schedule(retryDelayNs);

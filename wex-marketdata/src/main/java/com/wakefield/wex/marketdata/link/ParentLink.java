@@ -3,10 +3,10 @@ package com.wakefield.wex.marketdata.link;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
