@@ -32,6 +32,10 @@ final class Findings {
         }
     }
 
+    boolean hasViolations() {
+        return !violations.isEmpty();
+    }
+
     List<Violations> getViolations() {
         return List.copyOf(violations.values());
     }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Checks the matching of one symbol without a journal. The first event of each input says what the input was, so the
  * reference book can execute the inputs in the order of their symbol sequences, up to the first one that is missing.
  *
- * <p>Histories hold neither the members of sessions nor the collars, so a symbol is not checked if self-trade
- * prevention or a collar has changed its matching.
+ * <p>Histories hold neither the members of sessions nor the collars, so a symbol is checked only up to the first input
+ * whose matching self-trade prevention or a collar has changed.
  */
 final class SymbolReplay {
     private final ReferenceBook book;
@@ -43,9 +43,15 @@ final class SymbolReplay {
     /** The first cancel that replaced a trade. Another session may receive a later, differing event before it. */
     private long firstProtectionSequence = Long.MAX_VALUE;
 
+    /** The feed violations up to the first input that had any. Later ones may be due to a protection. */
+    private List<Violations> firstFeedViolations;
+
+    private long firstFeedViolationSequence;
+
     SymbolReplay(long symbol, List<FeedDigest> recordedFeeds) {
         this.book = new ReferenceBook(symbol, this::onExpectedReport);
         this.feeds = new FeedVerifier(book, recordedFeeds, new PartitionOutages(), findings);
+        this.firstFeedViolations = findings.getViolations();
     }
 
     /** Adds a received event. {@code terms} are those of the request that it answers. */
@@ -70,7 +76,10 @@ final class SymbolReplay {
     }
 
     List<Violations> getViolations() {
-        return needsJournal() ? List.of() : findings.getViolations();
+        if (needsJournal()) {
+            return firstFeedViolationSequence < firstProtectionSequence ? firstFeedViolations : List.of();
+        }
+        return findings.getViolations();
     }
 
     int getBufferedEventCount() {
@@ -102,6 +111,10 @@ final class SymbolReplay {
             }
             executeInput(next.event(), next.terms());
             feeds.onInputEnd(next.timestampNs());
+            if (!diverged && firstFeedViolations.isEmpty() && findings.hasViolations()) {
+                firstFeedViolations = findings.getViolations();
+                firstFeedViolationSequence = book.getSymbolSequence();
+            }
         }
     }
 

@@ -52,6 +52,22 @@ class FeedPromisesTest {
     }
 
     @Test
+    void shouldCatchAWrongBookFromBeforeAPreventedSelfTrade() {
+        receiveBook(3, digestAfterBid, 1);
+        run.processRequest(run.sendSelfTrade(2));
+
+        assertBothChecksFind(Promise.FEED_BOOKS);
+    }
+
+    @Test
+    void shouldPassTheBookThatAPreventedSelfTradeLeaves() {
+        run.processRequest(run.sendSelfTrade(2));
+        receiveBook(6, BookDigest.hashTotals(PRICE, 30, 30, 1), 1);
+
+        assertBothChecksFind();
+    }
+
+    @Test
     void shouldCatchABookFromTheMiddleOfAnInput() {
         receiveBook(2, digestAfterBid, 1);
 

@@ -13,7 +13,6 @@ import com.wakefield.wex.checker.ScriptedRun.Request;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.MemoryHistory;
-import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -84,14 +83,7 @@ class OrderPromisesTest {
     @Test
     void shouldLeaveSelfTradePreventionToTheCheckWithJournals() {
         run.processRequest(run.sendOrder(BUYER, 1, 100));
-        run.processRequest(run.sendRequest(
-                BUYER,
-                request -> request.action(Action.ENTER)
-                        .orderId(2)
-                        .side(Side.SELL)
-                        .quantity(100)
-                        .price(PRICE)
-                        .flags((short) OrderFlags.CANCEL_BOTH)));
+        run.processRequest(run.sendSelfTrade(2));
 
         assertClean(run.checkWithJournals());
         assertClean(run.checkWithoutJournals());

@@ -7,6 +7,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
@@ -112,6 +113,18 @@ final class ScriptedRun {
                         .side(session == BUYER ? Side.BUY : Side.SELL)
                         .quantity(quantity)
                         .price(PRICE));
+    }
+
+    /** Sends a sell order of the buyer, which self-trade prevention cancels together with the buyer's bid. */
+    Request sendSelfTrade(long orderId) {
+        return sendRequest(
+                BUYER,
+                request -> request.action(Action.ENTER)
+                        .orderId(orderId)
+                        .side(Side.SELL)
+                        .quantity(100)
+                        .price(PRICE)
+                        .flags((short) OrderFlags.CANCEL_BOTH));
     }
 
     Request sendCancel(int session, long firstOrderId) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HistoryFileTest {
-    private static final int RECORD_COUNT = 100_000;
+    /** More than the writer's pool of 16 MiB holds, so that it reuses buffers. */
+    private static final int RECORD_COUNT = 500_000;
 
     private final List<Long> recordedDigests =
             new Random(1).longs(RECORD_COUNT).boxed().toList();
