@@ -5,18 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.replication.log.JournalEnd;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class HaltTest {
+    @AutoClose
     private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
+
     private final List<TestReplica> replicas = replicaSet.getReplicas();
     private final TestReplica backup = replicaSet.getBackups().get(0);
-
-    @AfterEach
-    void closeReplicaSet() {
-        replicaSet.close();
-    }
 
     @Test
     void shouldStopAndRebuildTheOneReplicaThatDiverges() {

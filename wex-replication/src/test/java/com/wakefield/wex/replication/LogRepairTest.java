@@ -8,21 +8,18 @@ import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LogRepairTest {
+    @AutoClose
     private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.SNAPSHOT_INTERVAL_BYTES);
+
     private final List<TestReplica> replicas = replicaSet.getReplicas();
     private final TestReplica backup = replicaSet.getBackups().get(0);
-
-    @AfterEach
-    void closeReplicaSet() {
-        replicaSet.close();
-    }
 
     @BeforeEach
     void saveHistory() {

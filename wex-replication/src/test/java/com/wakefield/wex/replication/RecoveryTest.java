@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.codec.LogKind;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
+    @AutoClose
     private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
+
     private final List<TestReplica> replicas = replicaSet.getReplicas();
     private final TestReplica backup = replicaSet.getBackups().get(0);
-
-    @AfterEach
-    void closeReplicaSet() {
-        replicaSet.close();
-    }
 
     @Test
     void shouldNotCompressUnsavedEntriesAndTruncateThemByEpoch() {

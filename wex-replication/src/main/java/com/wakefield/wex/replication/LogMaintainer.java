@@ -1,0 +1,56 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
+import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
+import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.SegmentCompressor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Fetches missing or damaged parts of the journal and the output log from peers, and compresses the intact parts. */
+final class LogMaintainer {
+    private final Storage<?> storage;
+    private final LogRepairer journalRepairer;
+    private final LogRepairer outputRepairer;
+    private final SegmentCompressor journalCompressor;
+    private final SegmentCompressor outputCompressor;
+
+    LogMaintainer(EventLoop loop, Storage<?> storage, List<Peer> peers, LongSupplier savedPosition) {
+        this.storage = storage;
+        OutputLog outputLog = storage.getOutputLog();
+        journalRepairer = new LogRepairer(loop, storage.getJournal(), peers, savedPosition);
+        outputRepairer = new LogRepairer(loop, outputLog, peers, outputLog::getSubmittedPosition);
+        Worker compressionWorker = loop.createWorker("compressor");
+        journalCompressor = new SegmentCompressor(storage.getJournal(), compressionWorker);
+        outputCompressor = new SegmentCompressor(outputLog, compressionWorker);
+    }
+
+    boolean hasCompleteHistory() {
+        return journalRepairer.isCompleteUpTo(storage.getRestoredPosition())
+                && outputRepairer.isCompleteUpTo(storage.getRestoredOutputPosition());
+    }
+
+    void poll(long nowNs) {
+        journalRepairer.poll(nowNs, storage.getRestoredPosition());
+        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition());
+        journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()));
+        outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()));
+    }
+
+    void onRepairRequest(Connection connection, RepairRequestDecoder request) {
+        getRepairer(request.log()).onRequest(connection, request);
+    }
+
+    void onRepairResponse(Frame frame, RepairResponseDecoder response) {
+        getRepairer(response.log()).onResponse(frame, response);
+    }
+
+    private LogRepairer getRepairer(LogKind kind) {
+        return kind == LogKind.JOURNAL ? journalRepairer : outputRepairer;
+    }
+}

@@ -1,0 +1,230 @@
+package com.wakefield.wex.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.AppendAckDecoder;
+import com.wakefield.wex.protocol.codec.AppendDecoder;
+import com.wakefield.wex.protocol.codec.DrainNoticeDecoder;
+import com.wakefield.wex.protocol.codec.DrainNoticeEncoder;
+import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
+import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
+import com.wakefield.wex.protocol.codec.HaltDecoder;
+import com.wakefield.wex.protocol.codec.HaltEncoder;
+import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
+import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
+import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
+import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
+import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.SnapshotChunkDecoder;
+import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
+import com.wakefield.wex.protocol.codec.VoteRequestDecoder;
+import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
+final class ReplicaProtocol implements PeerSet.Handler {
+    private final EventLoop loop;
+    private final Disk disk;
+    private final Storage<?> storage;
+    private final ReplicaState state;
+    private final PeerSet peerSet;
+    private final PrimaryRole primaryRole;
+    private final BackupRole backupRole;
+    private final Election election;
+    private final Handover handover;
+    private final SnapshotTransfer<?> snapshotTransfer;
+    private final LogMaintainer logMaintainer;
+    private final DivergenceDetector divergenceDetector;
+    private final PeerStatusEncoder statusEncoder = new PeerStatusEncoder();
+    private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
+    private final AppendAckDecoder ackDecoder = new AppendAckDecoder();
+    private ReplicaRole broadcastRole = ReplicaRole.RECOVERING;
+    private boolean draining;
+
+    /** {@code stopServing} runs when a peer's snapshot replaces the state machine. */
+    ReplicaProtocol(
+            EventLoop loop,
+            Disk disk,
+            ReplicaOptions options,
+            Storage<?> storage,
+            Worker syncWorker,
+            ReplicaListener listener,
+            Runnable stopServing) {
+        this.loop = loop;
+        this.disk = disk;
+        this.storage = storage;
+        state = new ReplicaState(
+                disk, options, syncWorker, storage.getJournalEnd().lastEpoch(), this::onEpochChange);
+        peerSet = new PeerSet(loop, options, state, this);
+        primaryRole = new PrimaryRole(loop, state, peerSet, storage);
+        snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, stopServing);
+        backupRole = new BackupRole(state, peerSet, storage, snapshotTransfer, this::halt);
+        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole);
+        handover = new Handover(state, primaryRole, election, storage);
+        logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
+        divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
+        peerSet.start();
+        loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
+    }
+
+    ReplicaState getState() {
+        return state;
+    }
+
+    PeerSet getPeerSet() {
+        return peerSet;
+    }
+
+    long getSavedPosition() {
+        return Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
+    }
+
+    boolean hasCompleteHistory() {
+        return logMaintainer.hasCompleteHistory();
+    }
+
+    boolean isCurrentBackup(long nowNs) {
+        return backupRole.isCurrent(nowNs);
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    void sealEntry() {
+        primaryRole.sealEntry();
+    }
+
+    void startHandover() {
+        handover.start(loop.getNowNs());
+    }
+
+    void startDrain() {
+        draining = true;
+        peerSet.broadcastStatus();
+    }
+
+    /** Stops every reachable replica of the set until an operator intervenes. Never returns. */
+    void halt(String cause) {
+        HaltMarker.write(disk, cause);
+        UnsafeBuffer text = new UnsafeBuffer(cause.getBytes(UTF_8));
+        for (Peer peer : peerSet.getPeers()) {
+            if (peer.isConnected()) {
+                peer.getConnection().append(new HaltEncoder(), text, 0, text.capacity());
+                peer.getConnection().flush();
+            }
+        }
+        HaltMarker.checkAbsent(disk);
+    }
+
+    int doWork(long nowNs) {
+        int workCount = 0;
+        election.poll(nowNs);
+        if (state.isPrimary()) {
+            workCount += primaryRole.doWork();
+        } else {
+            backupRole.doWork();
+        }
+        if (draining && state.isPrimary() && peerSet.hasPossibleSuccessor()) {
+            handover.start(nowNs);
+        }
+        workCount += handover.poll(nowNs);
+        if (broadcastRole != state.getRole()) {
+            broadcastRole = state.getRole();
+            peerSet.broadcastStatus();
+        }
+        storage.poll(nowNs);
+        workCount += storage.getApplier().applyUpTo(state.getSavedPosition());
+        logMaintainer.poll(nowNs);
+        return workCount;
+    }
+
+    @Override
+    public void sendStatus(Connection connection, long echoedNs) {
+        JournalEnd end = storage.getJournalEnd();
+        JournalEnd syncedEnd = storage.getSyncer().getSyncedEnd();
+        connection
+                .append(statusEncoder)
+                .epoch(state.getEpoch())
+                .role(state.getRole())
+                .lastEpoch(end.lastEpoch())
+                .endPosition(end.position())
+                .syncedEpoch(syncedEnd.lastEpoch())
+                .syncedPosition(syncedEnd.position())
+                .appliedPosition(storage.getApplier().getPosition())
+                .stateHash(storage.getApplier().getStateMachine().getStateHash())
+                .divergentPeerCount((short) divergenceDetector.getDivergentPeerCount())
+                .sentNs(loop.getNowNs())
+                .echoedNs(echoedNs)
+                .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
+        if (draining) {
+            connection.append(new DrainNoticeEncoder());
+        }
+    }
+
+    @Override
+    public void onFrame(Peer peer, Frame frame) {
+        Connection connection = peer.getConnection();
+        switch (frame.getType()) {
+            case AppendDecoder.TEMPLATE_ID -> backupRole.onAppend(peer, frame);
+            case AppendAckDecoder.TEMPLATE_ID -> primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
+            case PeerStatusDecoder.TEMPLATE_ID -> onStatus(peer, frame.decode(statusDecoder));
+            case VoteRequestDecoder.TEMPLATE_ID -> election.onVoteRequest(peer, frame.decode(new VoteRequestDecoder()));
+            case VoteResponseDecoder.TEMPLATE_ID ->
+                election.onVoteResponse(peer, frame.decode(new VoteResponseDecoder()));
+            case HandoverVoteDecoder.TEMPLATE_ID ->
+                election.onHandoverVote(peer, frame.decode(new HandoverVoteDecoder()));
+            case DrainNoticeDecoder.TEMPLATE_ID -> peer.onDrainNotice();
+            case FollowRequestDecoder.TEMPLATE_ID ->
+                primaryRole.onFollowRequest(peer, frame.decode(new FollowRequestDecoder()));
+            case FollowResponseDecoder.TEMPLATE_ID ->
+                backupRole.onFollowResponse(peer, frame.decode(new FollowResponseDecoder()));
+            case SnapshotRequestDecoder.TEMPLATE_ID ->
+                snapshotTransfer.onRequest(connection, frame.decode(new SnapshotRequestDecoder()));
+            case SnapshotChunkDecoder.TEMPLATE_ID -> snapshotTransfer.onChunk(connection, frame);
+            case RepairRequestDecoder.TEMPLATE_ID ->
+                logMaintainer.onRepairRequest(connection, frame.decode(new RepairRequestDecoder()));
+            case RepairResponseDecoder.TEMPLATE_ID ->
+                logMaintainer.onRepairResponse(frame, frame.decode(new RepairResponseDecoder()));
+            case HaltDecoder.TEMPLATE_ID -> halt(frame.getPayloadText(new HaltDecoder()));
+            default -> throw frame.createUnexpectedTypeException();
+        }
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+        primaryRole.onDisconnect(peer);
+        backupRole.onDisconnect(peer);
+        election.onDisconnect(peer);
+        divergenceDetector.onDisconnect(peer);
+    }
+
+    private void onStatus(Peer peer, PeerStatusDecoder status) {
+        // Adopting a voter's epoch would forfeit this replica's vote in the election that is under way.
+        if (state.isPrimary() || status.role() == ReplicaRole.PRIMARY) {
+            state.adoptEpoch(status.epoch());
+        }
+        divergenceDetector.onStatus(peer, status);
+    }
+
+    private void onEpochChange() {
+        primaryRole.stepDown("another replica has started epoch " + state.getEpoch());
+        backupRole.stopFollowing();
+        election.cancel();
+    }
+
+    private void onHeartbeatTimer() {
+        if (state.isPrimary()) {
+            primaryRole.checkBackups(loop.getNowNs());
+        }
+        divergenceDetector.check(loop.getNowNs());
+        peerSet.broadcastStatus();
+    }
+}
