@@ -1,0 +1,206 @@
+package com.wakefield.wex.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.fix.FixGatewayNode;
+import com.wakefield.wex.gateway.GatewayNode;
+import com.wakefield.wex.marketdata.PublisherNode;
+import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.server.console.Console;
+import com.wakefield.wex.server.http.HttpServer;
+import com.wakefield.wex.server.monitor.NodeMonitor;
+import com.wakefield.wex.server.monitor.TargetsPage;
+import com.wakefield.wex.server.warmup.FeedWarmUp;
+import com.wakefield.wex.server.warmup.OrderPathWarmUp;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EndpointRedirects;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node, with its HTTP server, from its start on a trading day until that day ends or the process stops. */
+final class NodeRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+    private static final long DRAIN_TIMEOUT_SECONDS = 5;
+
+    private final ClusterConfig startConfig;
+    private final NodeConfig nodeConfig;
+    private final Path dataDirectory;
+    private final CpuPlan cpuPlan;
+    private final long spinNs;
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+
+    /** Changes only on the node's event loop. */
+    private volatile ConfigVersion version;
+
+    private boolean hasEnded;
+
+    NodeRunner(ConfigVersion version, NodeConfig nodeConfig) {
+        this.version = version;
+        this.startConfig = version.config();
+        this.nodeConfig = nodeConfig;
+        this.dataDirectory = version.directory().getDataDirectory(nodeConfig);
+        this.cpuPlan = CpuPlan.forHost(
+                startConfig.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
+        this.spinNs = CpuPlan.needsOwnCpu(nodeConfig, startConfig.nodes()) ? cpuPlan.spinNs() : 0;
+    }
+
+    /** Returns nothing if {@code version} has removed {@code node}, or replaced it with one on another host. */
+    static Optional<NodeConfig> findSameNode(ConfigVersion version, NodeConfig node) {
+        return version.directory().clusterFile().getHostNodes(node.host()).stream()
+                .filter(candidate -> candidate.name().equals(node.name()))
+                .findFirst();
+    }
+
+    void runTradingDay(AdminService admin, BooleanSupplier isStopRequested) throws IOException {
+        if (nodeConfig.kind().isReplicated()) {
+            version.directory()
+                    .findArchiveDirectory(nodeConfig)
+                    .ifPresent(archive -> ArchiveLink.attachArchive(dataDirectory, archive));
+        }
+        LOG.info(
+                "starting {} on trading day {}: pid {}, data directory {}, spin {} ns",
+                nodeConfig.name(),
+                startConfig.tradingDay(),
+                ProcessHandle.current().pid(),
+                dataDirectory,
+                spinNs);
+
+        HttpServer httpServer = new HttpServer();
+        NodeMonitor monitor = new NodeMonitor(httpServer, loop, nodeConfig, dataDirectory, startConfig.tls());
+        startHttpServer(httpServer);
+        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
+                ? new SpinningExecutor("matcher", spinNs)
+                : null;
+        // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
+        if (cpuPlan.spinNs() > 0) {
+            warmUp(monitor, matcherExecutor);
+        }
+        ManagedNode node = createNode(matcherExecutor);
+        OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
+        node.registerOperations(registry);
+        MaintenanceOperations.registerAll(registry, node);
+        monitor.startSampling(node);
+        // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
+        // The JVM skips the collection if another thread is loading a class, as the HTTP thread does for a request.
+        httpServer.getExecutor().submit(System::gc).syncUninterruptibly();
+        CpuAffinity affinity = pinThreads(matcherExecutor);
+
+        loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
+        if (!hasEnded) {
+            drainNode(node);
+        }
+
+        admin.detachLoop();
+        CloseHelper.closeAll(httpServer, loop, node, matcherExecutor, affinity);
+        affinity.restoreProcess();
+    }
+
+    private void startHttpServer(HttpServer httpServer) throws IOException {
+        httpServer.addRoute(
+                TargetsPage.PATH,
+                exchange -> TargetsPage.sendPage(exchange, version.config().nodes()));
+        Console.addRoutes(httpServer, () -> version.config(), nodeConfig);
+        httpServer.listen(
+                nodeConfig.getEndpoint(Service.HTTP), startConfig.tls().createServerContext(Service.HTTP));
+    }
+
+    private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {
+        if (startConfig.settings().warmUp()) {
+            Path directory = dataDirectory.resolve("warm-up");
+            NodeKind kind = nodeConfig.kind();
+            if (kind.isOnOrderPath() || kind == NodeKind.FIX_GATEWAY) {
+                LOG.info(
+                        "warmed up with {} reports",
+                        OrderPathWarmUp.run(directory, startConfig, kind, matcherExecutor));
+            } else {
+                LOG.info("warmed up with {} books", FeedWarmUp.run(directory, startConfig));
+            }
+        }
+        monitor.warmUp();
+        // Loads the native library now rather than in the first surge.
+        PageCache.evictFile(dataDirectory);
+    }
+
+    private ManagedNode createNode(@Nullable Executor matcherExecutor) {
+        Disk disk = new FileSystemDisk(dataDirectory, PageCache::evictFile);
+        return switch (nodeConfig.kind()) {
+            case REPLICA -> new ReplicaNode(loop, disk, startConfig, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);
+            case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
+            case FIX_GATEWAY -> new FixGatewayNode(loop, disk, startConfig, nodeConfig);
+            case PUBLISHER -> new PublisherNode(loop, disk, startConfig, nodeConfig);
+            case RELAY -> new RelayNode(loop, startConfig, nodeConfig);
+        };
+    }
+
+    private CpuAffinity pinThreads(@Nullable Executor matcherExecutor) {
+        CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
+        if (spinNs > 0) {
+            affinity.pinCurrentThread();
+        } else if (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY) {
+            affinity.pinToSharedCpu();
+        }
+        if (matcherExecutor != null) {
+            CompletableFuture.runAsync(affinity::pinCurrentThread, matcherExecutor)
+                    .join();
+        }
+        return affinity;
+    }
+
+    private void applyVersion(ManagedNode node, ConfigVersion newVersion) {
+        ConfigVersion oldVersion = version;
+        version = newVersion;
+        hasEnded = newVersion.config().tradingDay() != startConfig.tradingDay()
+                || findSameNode(newVersion, nodeConfig).isEmpty();
+        // The first call changes nothing, but links this code before trading, when that would take milliseconds.
+        if (!hasEnded) {
+            redirectMovedNodes(loop.getRedirects(), oldVersion.config(), newVersion.config());
+            node.onConfigChange(newVersion.config());
+        }
+    }
+
+    private static void redirectMovedNodes(
+            EndpointRedirects redirects, ClusterConfig oldConfig, ClusterConfig newConfig) {
+        Map<String, NodeConfig> oldNodes = oldConfig.nodes().stream().collect(toMap(NodeConfig::name, node -> node));
+        for (NodeConfig node : newConfig.nodes()) {
+            NodeConfig oldNode = oldNodes.getOrDefault(node.name(), node);
+            if (!oldNode.host().equals(node.host())) {
+                node.ports()
+                        .keySet()
+                        .forEach(service ->
+                                redirects.moveEndpoint(oldNode.getEndpoint(service), node.getEndpoint(service)));
+            }
+        }
+    }
+
+    private void drainNode(Node node) {
+        long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
+        node.startDrain();
+        loop.runUntil(() -> node.isDrained() || loop.getNowNs() >= deadlineNs, spinNs);
+        if (!node.isDrained()) {
+            LOG.warn("stopping although the drain has not finished after {} s", DRAIN_TIMEOUT_SECONDS);
+        }
+    }
+}
