@@ -71,7 +71,6 @@
           <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.log.quickfix>error</org.slf4j.simpleLogger.log.quickfix>
-            <org.slf4j.simpleLogger.log.quickfix>error</org.slf4j.simpleLogger.log.quickfix>
             <wex.launcher>${project.basedir}/../wex-cli/target/dist/bin/wex</wex.launcher>
             <wex.archive>${wex.archive}</wex.archive>
           </systemPropertyVariables>

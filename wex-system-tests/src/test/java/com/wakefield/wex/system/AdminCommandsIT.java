@@ -13,8 +13,7 @@ class AdminCommandsIT extends SystemTestBase {
     @BeforeEach
     void startCluster() throws IOException {
         TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\nZETA,10\n");
-        runWex("cluster start --dir D --partitions 2 --gateways 1 --publishers 0 --relays 0 --fix-shards 0"
-                + " --sessions 2 --symbols listed.csv" + allocatePorts());
+        createCluster("--partitions 2 --sessions 2 --symbols listed.csv");
         copyClusterDirectory("desk");
     }
 

@@ -15,8 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterCommandsIT extends SystemTestBase {
-    private static final String START =
-            "cluster start --dir D --partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
+    private static final String START = "cluster start --dir D " + MINIMAL_CLUSTER;
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -88,16 +87,16 @@ class ClusterCommandsIT extends SystemTestBase {
     void shouldNotMistakeAReusedPidForANode() throws IOException {
         TextFiles.write(workingDirectory.resolve("hosts"), "# rack 1\nalpha\r\nbeta\n\ngamma\n");
         assertThat(runWex("cluster plan --hosts hosts --dir D")).containsPattern("gamma +replica-0-2");
-        Process bystander = new ProcessBuilder("sleep", "600").start();
+        Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
         try {
             Path pidDirectory = Files.createDirectory(workingDirectory.resolve("D/run"));
-            Files.writeString(pidDirectory.resolve("gateway-0.pid"), bystander.pid() + "\n");
+            Files.writeString(pidDirectory.resolve("gateway-0.pid"), unrelatedProcess.pid() + "\n");
 
             assertThat(startWex("cluster stop --dir D").expectSuccess().readErrors())
                     .contains("stopped 0 nodes");
-            assertThat(bystander.isAlive()).isTrue();
+            assertThat(unrelatedProcess.isAlive()).isTrue();
         } finally {
-            bystander.destroy();
+            unrelatedProcess.destroy();
         }
     }
 

@@ -18,8 +18,7 @@ class ExampleIT extends SystemTestBase {
 
     @Test
     void shouldRunTheExampleAsTheManualDoes() throws IOException {
-        runWex("cluster start --dir D --partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0"
-                + allocatePorts());
+        createCluster("");
         ClusterConfig config = ClusterDirectory.load(workingDirectory.resolve("D"));
         Credentials credentials = config.accounts().get(0).credentials();
 

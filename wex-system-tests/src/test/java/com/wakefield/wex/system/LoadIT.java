@@ -22,9 +22,7 @@ class LoadIT extends SystemTestBase {
                 LongStream.rangeClosed(1, 6_000)
                         .mapToObj(orderId -> orderId * 50_000 + ",2,enter," + orderId + ",,ACME,sell,1,10,ioc\n")
                         .collect(joining()));
-        runWex(
-                "cluster start --dir D --symbols buyer/symbols.csv --partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0"
-                        + allocatePorts());
+        createCluster("--symbols buyer/symbols.csv");
         WexProcess seller = startWex("load --dir D --workload seller --output seller-run --no-warm-up");
         seller.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("seller-run/run.json")));
 

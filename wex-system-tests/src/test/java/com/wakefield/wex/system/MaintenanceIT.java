@@ -16,8 +16,7 @@ class MaintenanceIT extends SystemTestBase {
 
     @BeforeEach
     void startCluster() {
-        runWex("cluster start --dir D --partitions 1 --gateways 2 --publishers 1 --relays 2 --fix-shards 0 --sessions 8"
-                + allocatePorts());
+        createCluster("--gateways 2 --publishers 1 --relays 2 --sessions 8");
     }
 
     @Test

@@ -39,8 +39,7 @@ class MarketDataIT extends SystemTestBase {
 
     @BeforeEach
     void startCluster() {
-        runWex(
-                "cluster start --dir D --partitions 1 --gateways 1 --fix-shards 0 --publishers 2 --relays 1,1 --sessions 4");
+        createCluster("--publishers 2 --relays 1,1 --sessions 4");
         cluster = ClusterDirectory.load(workingDirectory.resolve("D"));
     }
 

@@ -9,9 +9,7 @@ class OrderIT extends SystemTestBase {
     @Test
     void shouldTradeByHandAndCopyTheReportsToTheDropCopy() {
         TextFiles.write(workingDirectory.resolve("symbols.csv"), "symbol,reference_price\nBRK.B,400\nACME,10\n");
-        runWex(
-                "cluster start --dir D --symbols symbols.csv --partitions 2 --gateways 1 --fix-shards 0 --publishers 0 --relays 0"
-                        + allocatePorts());
+        createCluster("--symbols symbols.csv --partitions 2");
 
         assertThat(runWex("order enter --dir D buy 100 BRK.B 400.25"))
                 .isEqualTo("accepted session=1 order_id=1 symbol=BRK.B side=buy quantity=100 price=400.25"

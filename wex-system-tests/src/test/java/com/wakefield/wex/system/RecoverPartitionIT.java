@@ -45,8 +45,7 @@ class RecoverPartitionIT extends SystemTestBase {
 
     @Test
     void shouldResumeWithANoticeAndNewIdsAfterEveryJournalHasLostAReportedFill() throws IOException {
-        runWex("cluster start --dir D --partitions 1 --gateways 1 --publishers 1 --relays 1 --fix-shards 0 --sessions 4"
-                + allocatePorts());
+        createCluster("--publishers 1 --relays 1 --sessions 4");
         startWex(RECOVER).expectFailure("partition 0 is not halted");
         WexProcess subscriber = startWex("book ACME --dir D --watch");
         TradingSession member = logIn();

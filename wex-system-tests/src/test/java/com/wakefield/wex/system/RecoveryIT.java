@@ -14,9 +14,7 @@ import org.junit.jupiter.api.Test;
 class RecoveryIT extends SystemTestBase {
     @BeforeEach
     void startCluster() {
-        runWex(
-                "cluster start --dir D --partitions 1 --gateways 2 --fix-shards 0 --publishers 0 --relays 0 --sessions 20"
-                        + allocatePorts());
+        createCluster("--gateways 2 --sessions 20");
     }
 
     @Test
@@ -25,12 +23,12 @@ class RecoveryIT extends SystemTestBase {
         load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
 
         killNodes(findNodes(hasField("role", "primary").or(hasField("name", "gateway-0"))));
-        List<JsonNode> survivorPids = findPids();
+        List<JsonNode> remainingPids = findPids();
         runWex("cluster start --dir D");
         load.expectSuccess();
 
-        assertThat(survivorPids).hasSize(3);
-        assertThat(findPids()).hasSize(5).containsAll(survivorPids);
+        assertThat(remainingPids).hasSize(3);
+        assertThat(findPids()).hasSize(5).containsAll(remainingPids);
         JsonNode summary = parseJson(TextFiles.read(workingDirectory.resolve("O/summary.json")));
         assertThat(summary.get("fills").asLong()).isPositive();
         assertThat(summary.get("unanswered").asLong()).isZero();

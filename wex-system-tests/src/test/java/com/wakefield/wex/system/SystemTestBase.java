@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,7 @@ abstract class SystemTestBase {
             "--partitions 2 --gateways 2 --fix-shards 0 --publishers 1 --relays 1 --sessions 20";
     static final String TINY_CLUSTER =
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
+    static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
 
     private static final int PORTS_PER_CLUSTER = 100;
     private static final Map<Integer, SystemTestBase> TESTS_BY_BASE_PORT = new ConcurrentHashMap<>();
@@ -55,6 +58,14 @@ abstract class SystemTestBase {
             TESTS_BY_BASE_PORT.put(basePort, this);
             return " --base-port " + basePort;
         }
+    }
+
+    /** Creates and starts a cluster in D on free ports. {@code options} add to or replace those of the minimal one. */
+    void createCluster(String options) {
+        String defaults = Stream.of(MINIMAL_CLUSTER.split(" (?=--)"))
+                .filter(option -> !options.contains(option.split(" ")[0]))
+                .collect(Collectors.joining(" "));
+        runWex("cluster start --dir D " + defaults + " " + options + allocatePorts());
     }
 
     WexProcess startWex(String commandLine) {

@@ -30,8 +30,7 @@ class TwoTradingDaysIT extends SystemTestBase {
     @Test
     void shouldTradeCleanlyOnTwoDaysThroughAHaltAListingARestartAReplacementAndARebalance() throws IOException {
         TextFiles.write(workingDirectory.resolve("listed.csv"), SYMBOLS);
-        runWex("cluster start --dir D --partitions 1 --gateways 2 --publishers 2 --relays 2 --fix-shards 0"
-                + " --sessions 10 --symbols listed.csv" + allocatePorts());
+        createCluster("--gateways 2 --publishers 2 --relays 2 --sessions 10 --symbols listed.csv");
         String firstDayDirectory = "D/days/" + loadConfig().tradingDay();
         // The first day's load keeps to the symbols that were listed in the morning.
         copyClusterDirectory(loadDirectory);
