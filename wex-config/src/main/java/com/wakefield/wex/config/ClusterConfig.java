@@ -35,7 +35,7 @@ public record ClusterConfig(
         startOfDayCommands = List.copyOf(startOfDayCommands);
     }
 
-    /** Describes a cluster without TLS, in which no member has protections. */
+    /** Describes a new cluster without TLS, whose market is open and whose members have no protections. */
     public ClusterConfig(
             int tradingDay,
             ClusterSettings settings,
@@ -43,20 +43,49 @@ public record ClusterConfig(
             List<Listing> listings,
             List<Account> accounts,
             String clusterSecret) {
-        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE, List.of());
+        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE, List.of(), List.of(), 0);
     }
 
-    /** Describes a new cluster, whose market is open from the start. */
-    public ClusterConfig(
-            int tradingDay,
-            ClusterSettings settings,
-            List<NodeConfig> nodes,
-            List<Listing> listings,
-            List<Account> accounts,
-            String clusterSecret,
-            TlsSettings tls,
-            List<MemberRules> members) {
-        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, tls, members, List.of(), 0);
+    public ClusterConfig withAccounts(List<Account> newAccounts) {
+        return new ClusterConfig(
+                tradingDay,
+                settings,
+                nodes,
+                listings,
+                newAccounts,
+                clusterSecret,
+                tls,
+                members,
+                startOfDayCommands,
+                revision);
+    }
+
+    public ClusterConfig withMembers(List<MemberRules> newMembers) {
+        return new ClusterConfig(
+                tradingDay,
+                settings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                tls,
+                newMembers,
+                startOfDayCommands,
+                revision);
+    }
+
+    public ClusterConfig withTls(TlsSettings newTls) {
+        return new ClusterConfig(
+                tradingDay,
+                settings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                newTls,
+                members,
+                startOfDayCommands,
+                revision);
     }
 
     public int getPartitionCount() {

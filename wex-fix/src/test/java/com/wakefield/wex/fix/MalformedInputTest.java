@@ -40,7 +40,7 @@ class MalformedInputTest {
     @Test
     void shouldSendOnlyValidFixAndKeepServingWhateverTheFieldsHold() {
         try (TestExchange exchange = new TestExchange()) {
-            TestInitiator bystander = exchange.logOn("fix-2");
+            TestInitiator otherMember = exchange.logOn("fix-2");
             TestInitiator member = exchange.logOn("fix-1");
 
             for (int count = 0; count < 3_000; count++) {
@@ -55,7 +55,7 @@ class MalformedInputTest {
                 exchange.runForMs(1);
             }
 
-            bystander.enterOrder("11=A");
+            otherMember.enterOrder("11=A");
         }
     }
 }

@@ -78,15 +78,7 @@ final class TestExchange implements AutoCloseable {
     }
 
     void changeConfig(List<Account> accounts, List<MemberRules> members) {
-        config = new ClusterConfig(
-                TRADING_DAY,
-                config.settings(),
-                config.nodes(),
-                config.listings(),
-                accounts,
-                config.clusterSecret(),
-                config.tls(),
-                members);
+        config = config.withAccounts(accounts).withMembers(members);
         nodes.forEach((nodeConfig, node) -> getProcess(nodeConfig).execute(() -> node.onConfigChange(config)));
         runForMs(10);
     }
@@ -98,7 +90,7 @@ final class TestExchange implements AutoCloseable {
             case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
             case FIX_GATEWAY ->
                 new FixGatewayNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES, maxClOrdIdCount);
-            default -> new ReplicaNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES);
+            default -> new ReplicaNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES, null);
         };
         process.addExitHook(node::close);
         processes.put(nodeConfig, process);

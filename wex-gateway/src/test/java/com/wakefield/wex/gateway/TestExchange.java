@@ -12,7 +12,7 @@ import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.TlsSettings;
+import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -49,7 +49,11 @@ final class TestExchange implements AutoCloseable {
     private final long maxGatewayBufferedBytes;
 
     TestExchange(MemberRules... members) {
-        this(2, ClusterSettings.DEFAULTS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES, members);
+        this(
+                2,
+                SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
+                GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
+                members);
     }
 
     TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes, MemberRules... members) {
@@ -57,14 +61,13 @@ final class TestExchange implements AutoCloseable {
         List<String> hosts =
                 IntStream.range(0, 8).mapToObj(index -> "host-" + index).toList();
         config = new ClusterConfig(
-                TRADING_DAY,
-                settings,
-                NodePlanner.planNodes(new NodeCounts(2, 2, 1, List.of()), hosts, 9000),
-                List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
-                Accounts.generate(sessionCount, simulation.getRandom()),
-                "secret",
-                TlsSettings.NONE,
-                List.of(members));
+                        TRADING_DAY,
+                        settings,
+                        NodePlanner.planNodes(new NodeCounts(2, 2, 1, List.of()), hosts, 9000),
+                        List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
+                        Accounts.generate(sessionCount, simulation.getRandom()),
+                        "secret")
+                .withMembers(List.of(members));
         config.getNodes(NodeKind.REPLICA).forEach(this::start);
         config.getNodes(NodeKind.GATEWAY).forEach(this::start);
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
@@ -78,7 +81,8 @@ final class TestExchange implements AutoCloseable {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         ManagedNode node = nodeConfig.kind() == NodeKind.GATEWAY
                 ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
-                : new ReplicaNode(process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, LOG_SIZES);
+                : new ReplicaNode(
+                        process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, LOG_SIZES, null);
         process.addExitHook(node::close);
         processes.put(nodeConfig, process);
         nodes.put(nodeConfig, node);

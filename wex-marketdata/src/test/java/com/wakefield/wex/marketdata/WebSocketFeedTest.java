@@ -96,15 +96,7 @@ class WebSocketFeedTest {
                 new FileSystemDisk(dataDirectory),
                 cluster,
                 cluster.getNodes(NodeKind.PUBLISHER).get(0));
-        ClusterConfig relayCluster = new ClusterConfig(
-                cluster.tradingDay(),
-                cluster.settings(),
-                cluster.nodes(),
-                cluster.listings(),
-                cluster.accounts(),
-                cluster.clusterSecret(),
-                scheme.equals("wss") ? tls : TlsSettings.NONE,
-                List.of());
+        ClusterConfig relayCluster = scheme.equals("wss") ? cluster.withTls(tls) : cluster;
         relayNode = new RelayNode(loop, relayCluster, relay);
         waitUntil(relayNode::isReady);
     }

@@ -33,11 +33,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private final CommandService commandService;
     private final LinkServer linkServer;
 
-    public ReplicaNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes) {
-        this(loop, disk, config, node, logSizes, null);
-    }
-
-    /** Creates a replica that matches on {@code matcherExecutor}, which pays only if that has its own core. */
+    /** Matches on {@code matcherExecutor}, which needs its own core to gain anything, or on the loop if it is null. */
     public ReplicaNode(
             EventLoop loop,
             Disk disk,

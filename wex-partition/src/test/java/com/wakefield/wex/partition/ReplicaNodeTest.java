@@ -146,8 +146,8 @@ class ReplicaNodeTest {
 
     private void startReplica(NodeConfig replica) {
         SimulatedProcess process = simulation.startProcess(replica.host());
-        ReplicaNode node =
-                new ReplicaNode(process.getLoop(), getDisk(replica), config, replica, new LogSizes(8192, 64 * 1024));
+        ReplicaNode node = new ReplicaNode(
+                process.getLoop(), getDisk(replica), config, replica, new LogSizes(8192, 64 * 1024), null);
         process.addExitHook(node::close);
         processes.put(replica, process);
         nodes.put(replica, node);

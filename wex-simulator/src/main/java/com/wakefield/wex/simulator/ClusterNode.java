@@ -102,7 +102,7 @@ final class ClusterNode extends SupervisedProcess {
         replaced.closeListeners();
         node = null;
         markDamaged();
-        config = SimulatedCluster.placeOnOwnHost(config, config.generation() + 1);
+        config = SimulatedCluster.assignOwnHost(config, config.generation() + 1);
         start();
         return replaced;
     }

@@ -21,17 +21,6 @@ record RunParameters(
         boolean hasMatcherThreads) {
     static final int MIN_CACHE_LENGTH = 64 * 1024;
 
-    /** Creates the parameters of a cluster in which no member has protections. */
-    RunParameters(
-            NodeCounts nodeCounts,
-            ClusterSettings settings,
-            LogSizes logSizes,
-            int symbolCount,
-            int sessionCount,
-            int socketBufferBytes) {
-        this(nodeCounts, settings, logSizes, symbolCount, sessionCount, socketBufferBytes, List.of(), false);
-    }
-
     /** Draws sizes so small that a few thousand orders cause snapshots, rollovers and reads from disk. */
     static RunParameters draw(RandomGenerator random) {
         int partitionCount = Choices.pick(random, List.of(1, 1, 1, 2, 2, 3));

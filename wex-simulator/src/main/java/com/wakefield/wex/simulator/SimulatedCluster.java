@@ -10,7 +10,6 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
@@ -37,14 +36,14 @@ final class SimulatedCluster {
                 .filter(account -> account.protocol() != AccessProtocol.FIX)
                 .toList();
         this.nodes = NodePlanner.planNodes(parameters.nodeCounts(), List.of("unassigned"), 1).stream()
-                .map(node -> new ClusterNode(this, simulation.getHost(node.name()), placeOnOwnHost(node, 1)))
+                .map(node -> new ClusterNode(this, simulation.getHost(node.name()), assignOwnHost(node, 1)))
                 .toList();
         this.monitors = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new PartitionMonitor(getReplicas(partition), parameters.logSizes()))
                 .toList();
     }
 
-    static NodeConfig placeOnOwnHost(NodeConfig node, int generation) {
+    static NodeConfig assignOwnHost(NodeConfig node, int generation) {
         return new NodeConfig(
                 node.name(), node.kind(), node.name(), node.ports(), node.partition(), node.tier(), generation);
     }
@@ -61,15 +60,8 @@ final class SimulatedCluster {
     ClusterConfig getConfig() {
         List<NodeConfig> nodeConfigs =
                 nodes.stream().map(ClusterNode::getConfig).toList();
-        return new ClusterConfig(
-                TRADING_DAY,
-                parameters.settings(),
-                nodeConfigs,
-                listings,
-                accounts,
-                "cluster-secret",
-                TlsSettings.NONE,
-                parameters.members());
+        return new ClusterConfig(TRADING_DAY, parameters.settings(), nodeConfigs, listings, accounts, "cluster-secret")
+                .withMembers(parameters.members());
     }
 
     List<Listing> getListings() {

@@ -13,10 +13,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs each fuzz target on its seeds and on a fixed set of mutations of them, without coverage guidance. */
-@Timeout(
-        value = 900,
-        threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // Detects an endless loop, also on a slow machine.
+/**
+ * Runs each fuzz target on its seeds and on a fixed set of mutations of them, without coverage guidance. The timeout
+ * only detects an endless loop.
+ */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FuzzTargetsTest {
     private static final int MUTATIONS_PER_SEED = 300;
     private static final byte[] BOUNDARY_VALUES = {0, 1, Byte.MAX_VALUE, Byte.MIN_VALUE, -1};

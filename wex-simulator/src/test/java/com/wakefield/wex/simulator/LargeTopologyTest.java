@@ -48,7 +48,9 @@ class LargeTopologyTest {
                 new LogSizes(65_536, RunParameters.MIN_CACHE_LENGTH),
                 PARTITION_COUNT,
                 8,
-                65_536);
+                65_536,
+                List.of(),
+                false);
     }
 
     private static List<ClusterNode> findPrimaries(SimulatedExchange exchange) {

@@ -6,6 +6,7 @@ import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.Frames;
@@ -45,11 +46,13 @@ final class ProbedExchange implements AutoCloseable {
     ProbedExchange() {
         RunParameters parameters = new RunParameters(
                 new NodeCounts(1, 1, 1, List.of(1)),
-                ClusterSettings.DEFAULTS,
+                SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
                 new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH),
                 2,
                 1 + SPARE_SESSION_COUNT,
-                65_536);
+                65_536,
+                List.of(),
+                false);
         exchange = new SimulatedExchange(simulation, parameters, 1);
         exchange.waitUntilRecovered();
         config = exchange.getCluster().getConfig();

@@ -43,7 +43,8 @@ abstract class ScriptedScenario {
         ClusterSettings settings = new ClusterSettings(
                 false, ReplyPolicy.PRIMARY, 16_000, 100_000, 0, false, ClusterSettings.DEFAULTS.feedIntervalMs());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
-        exchange = new SimulatedExchange(simulation, new RunParameters(counts, settings, logSizes, 1, 2, 65_536));
+        exchange = new SimulatedExchange(
+                simulation, new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false));
         exchange.waitUntilRecovered();
         cluster = exchange.getCluster();
         trader = exchange.getTraders().get(0);

@@ -65,9 +65,9 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         LoadSummary summary = load.awaitSummary();
 
         // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
-        boolean judgesCatchUp = !feedOutageAtPeakEnd.join();
+        boolean checksCatchUp = !feedOutageAtPeakEnd.join();
         CheckReport check = trial.stopAndCheck();
-        if (!check.clean() && (judgesCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
+        if (!check.clean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
             output.println(check.text());
             throw new IllegalStateException("the check is not clean");
         }
@@ -83,7 +83,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
                 summary.busy(),
                 summary.fills(),
                 summary.maxAckGapMs(),
-                judgesCatchUp ? "" : " (feed catch-up not judged: a whole tier of the feed was down when load eased)");
+                checksCatchUp ? "" : " (feed catch-up not judged: a whole tier of the feed was down when load eased)");
         return injector.getFaults();
     }
 

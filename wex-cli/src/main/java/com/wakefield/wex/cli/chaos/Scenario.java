@@ -74,14 +74,14 @@ enum Scenario {
         void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
                 throws IOException, InterruptedException {
             waitForRandomTimeAtPeak(load, random);
-            List<NodeConfig> victims = new ArrayList<>(injector.getConfig().getNodes(NodeKind.GATEWAY));
-            victims.remove(random.nextInt(victims.size()));
+            List<NodeConfig> targetNodes = new ArrayList<>(injector.getConfig().getNodes(NodeKind.GATEWAY));
+            targetNodes.remove(random.nextInt(targetNodes.size()));
             // Gateways freeze first, so that some requests are journaled but their answers never reach a member.
-            victims.addAll(injector.findPrimaries());
-            injector.pauseNodes(victims);
+            targetNodes.addAll(injector.findPrimaries());
+            injector.pauseNodes(targetNodes);
             Thread.sleep(RETRY_BACKLOG_MS);
-            injector.killNodes(victims);
-            injector.restartNodes(victims);
+            injector.killNodes(targetNodes);
+            injector.restartNodes(targetNodes);
         }
     },
 

@@ -43,9 +43,9 @@ final class Processes {
     /** Sends SIGKILL, and waits until all of {@code processes} have ended. */
     static void killAll(List<ProcessHandle> processes) {
         processes.forEach(ProcessHandle::destroyForcibly);
-        List<ProcessHandle> survivors = waitForExit(processes, KILL_TIMEOUT_NS);
-        if (!survivors.isEmpty()) {
-            throw new IllegalStateException("cannot kill the processes " + survivors);
+        List<ProcessHandle> runningProcesses = waitForExit(processes, KILL_TIMEOUT_NS);
+        if (!runningProcesses.isEmpty()) {
+            throw new IllegalStateException("cannot kill the processes " + runningProcesses);
         }
     }
 
