@@ -3,13 +3,22 @@ package com.wakefield.wex.marketdata;
 import static com.wakefield.wex.marketdata.TestClusters.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.BookCodec;
 import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FailoverOptions;
+import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.client.feed.TradingStatus;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BookUpdateDecoder;
+import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +155,41 @@ class ConflatedFeedTest {
         feed.partition.appendControlInput(ControlInputs.encodeMarketHours(false));
         feed.waitUntil(subscriber::isCurrent);
         assertThat(subscriber.client.findBook(ACME).getStatus()).isEqualTo(TradingStatus.CLOSED);
+    }
+
+    @Test
+    void shouldShowAHaltAsClosedToAClientOfTheFirstBookFormat() {
+        Book book = new Book(ACME);
+        FeedConnector.Handler handler = new FeedConnector.Handler() {
+            @Override
+            public void onActivate(Connection connection) {
+                connection.append(new OpenFeedEncoder()).intervalMs(0).depth((short) 1);
+                connection.append(new SubscribeBookEncoder()).symbol(ACME).minSequence(0);
+            }
+
+            @Override
+            public void onFrame(Connection connection, Frame frame) {
+                BookUpdateDecoder update = frame.decode(new BookUpdateDecoder());
+                new BookCodec()
+                        .applyUpdate(
+                                frame.getBuffer(),
+                                frame.getPayloadOffset(update),
+                                frame.getPayloadLength(update),
+                                book);
+            }
+        };
+        new FeedConnector(
+                feed.simulation.startProcess("subscriber").getLoop(),
+                new FeedTopology(feed.cluster).getEdgeRelays(0),
+                TestClusters.FEED_CREDENTIALS,
+                MockPartition.TRADING_DAY,
+                FailoverOptions.DEFAULTS,
+                handler);
+
+        feed.partition.appendControlInput(ControlInputs.encodeHalt(ACME, true));
+
+        feed.waitUntil(() -> book.getSequence() == 1);
+        assertThat(book.getStatus()).isEqualTo(TradingStatus.CLOSED);
     }
 
     @Test
