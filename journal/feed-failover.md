@@ -19,6 +19,9 @@ all publishers restarted.
 `wex chaos` skipped the catch-up check if any node was unready. It now skips it only if the injected faults leave a partition without
 publishers or a tier without relays. Nine runs (127 faults, 40,000/s, two tiers, 8 cores) were all judged, and clean.
 
+One run at 150,000/s with 1,500 subscribers, stalling ones included, froze an edge relay, a first-tier relay, a publisher and two replicas
+for 2.5 s each and then killed an edge relay. It checked clean, with a catch-up time of 947 ms.
+
 ## Not fixed
 
 **All publishers of a partition restart.** They must replay from their checkpoint, and can start only when a replica serves. A local

@@ -75,9 +75,19 @@ during the run. The first run of a sitting also touches fresh memory. Times are 
 | 4 | 5,000 on one | 30 | 30 | 118 / 187 | 701 | 98% | | 6.0 | |
 | 4 | 4,000 on one | 30 | 1 | 107 / 133 | 645 | 85% | | 2.43 | |
 | 4 | 5,000 without stalls, edge tier frozen | 25 | 2 | 108 / 131 | 724 | | | 2.72 | clean |
+| 5: a timeline in the load | 2,500, primary frozen | 15 | 63 | 110 / 272 | 702 | | | 14.3 | clean |
+| 5 | 2,500, ITCH | 30 | 37 | 109 / 175 | 703 | 45% | 1.9 / 10.2 | 25.3 | |
+| 5 | 2,500, none slow | 30 | 11 | 107 / 135 | 109 | 42% | | 5.2 | |
+| 5 | 2,500 | 30 | 4 | 107 / 130 | 657 | 43% | | 4.1 | |
 
 The five violations that the failed frozen-tier check printed are of a stalled subscriber that resumed while no relay ran. The
 benchmark has had no stalling subscribers since; see [feed-failover.md](feed-failover.md).
 
 In the quiet 2,500-subscriber run of sitting 3, an entry was matched at the publisher 0.9 ms after its timestamp (p99 4), and a relay had
 it after 11 ms (p99 18, maximum 32). Publishers took 44-56% of a core on average, actives and standbys together.
+
+## What remains
+
+The timeline of sitting 5 shows late books in bursts 1.45 s apart, in each of which the subscriber thread handles no update for 10 to 30 ms.
+That is the time in which a partition fills a 64 MiB journal segment. The likely cause is the six replicas' background work for a new
+segment on the shared CPUs. I did not test that.
