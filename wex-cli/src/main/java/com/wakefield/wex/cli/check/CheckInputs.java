@@ -35,12 +35,13 @@ public record CheckInputs(
         List<ReplicaJournal> journals) {
     /** Finds the inputs. Each of {@code paths} is a run's output directory or a digest file. */
     public static CheckInputs load(List<Path> paths, @Nullable Path clusterDirectory) throws IOException {
-        Digest remote = Digest.EMPTY;
+        Digest remote = paths.parallelStream()
+                .filter(Files::isRegularFile)
+                .map(DigestFile::read)
+                .reduce(Digest.EMPTY, Digest::merge);
         Set<HistoryFile> histories = new LinkedHashSet<>();
         for (Path path : paths) {
-            if (Files.isRegularFile(path)) {
-                remote = remote.merge(DigestFile.read(path));
-            } else {
+            if (!Files.isRegularFile(path)) {
                 histories.addAll(HistoryFile.findAtLeastOne(path));
             }
         }

@@ -1,0 +1,73 @@
+# Large clusters
+
+The problem: nothing had run with more than 3 partitions, 11 gateways or one relay tier on separate machines. All runs below used
+4-core VMs (AMD EPYC, JDK 17, least round trip 2 ms). Tuning runs were single surges of 8 to 30 s, unchecked unless stated.
+[write-pacing.md](write-pacing.md) has the pacing experiments, and docs/performance.md the final runs.
+
+## Cheap tests first
+
+| Test | Result |
+|---|---|
+| Simulator, 1,000 nodes: 50 partitions, 100 gateways, 650 relays. Every primary and 25 gateways lose power | Clean, in 64 s |
+| 100 processes on one 8-core VM | Ready in 67 s, status in 1.4 s, 21 GB, 821 connections. Clean at 10,000/s, without an election |
+
+Neither found a defect. A gateway has three connections per partition by design, and an idle one costs a few heartbeats a
+second. What did grow with gateways times partitions was traffic, which only the VMs showed.
+
+## What broke
+
+| Symptom | Cause | Change | After |
+|---|---|---|---|
+| 16 partitions at 3.2M/s: one gateway received 159 MB/s and sent 45; p99 7 s | Its own network was saturated, so every backup seemed slow, and it hedged on all 16 | Limit concurrent hedges | 85 MB/s in and 87 out; p99 107 ms. That run allowed one hedge. I raised it to a quarter of the partitions; against no limit, three pairs at 1.5M/s showed no difference |
+| A gateway on a slow VM received 65 MB/s and sent 27; its members' p99 was 6.6 s | Probably reports queued at the backups, while the primaries' acknowledgements kept returning credit | Stop forwarding when reports lag | Shown only in a simulated test. It did not cure the next row |
+| The fastest session's gateway collapsed in 5 of 12 runs at 1.5M/s | That session is 14% of the load. Its gateway and load host carried 254,000/s and 75,000 packets/s | The generator gives it a gateway to itself | 215,000/s and 34,000 packets/s. It still collapses at 430,000/s: a gateway discards live reports for a member that is behind, and receives them again as replays |
+| 100,000 subscribers: one relay sent 113 MB/s and three siblings none; 1,826 `FEED_CATCH_UP` violations | Children stayed with the parent that was ready first | Relays return to their planned parent | 24 to 30 MB/s each; staleness p99 from 1,104 to 338 ms, catch-up from 4,515 to 754 ms. That run also gave each subscriber host one relay instead of 21, which cut those hosts from 2.4 to 1.5 cores and may be most of the latency gain |
+| 80,000 subscribers at 8,000 per relay: up to 14,000 packets/s dropped; 63,627 `FEED_CATCH_UP` violations | At 250 ms nearly every round had a ping. This was also before the relay rewrite | A longer credit window for long intervals | From 76,000 to 60,000 packets/s for 5,000 subscribers. With 8,000, catch-up from 1,856 to 753 ms |
+| Half of the primaries were on hosts planned for backups | The last replica to start won | Replica 0 wins the first election | All as planned |
+
+`feed_interval_ms` 50 instead of 10 took a link between relays from 9.1 to 5.4 MB/s at 375,000/s, and added 40 ms of staleness.
+
+## What did not matter
+
+Eight partitions at 1.5M/s, three alternating rounds. A cell is the p99 of the median load host in ms, because the overall p99
+(33 ms to infinite) followed the one overloaded gateway above.
+
+| Variant | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Defaults | 27 | 26 | 26 |
+| No spinning or pinning | 23 | 30 | 26 |
+| `reply_policy=primary` | 28 | 26 | 29 |
+
+`both-backups` ran once: 27 against 21. It adds half to a gateway's input, and `primary` doubles a primary's output. So the
+defaults stay. The election timeout already follows the peak delay, and I left it: the 18 runs of the scaling sweep had one
+election under load, with a gap of 120 ms.
+
+## The tail is the slowest VM
+
+The hypervisor takes up to 2 of a VM's 4 cores (`steal` in `/proc/stat`), for seconds or minutes, and mostly from a few VMs.
+
+| Stolen cores | Of | Effect |
+|---|---|---|
+| 1.7 | a backup | none: its gateways move to the other backup |
+| 1.0 | a primary | every load host's p99 over 90 ms, and 0.35% busy |
+| 1.6 | a gateway | the worst load host's p99 187 ms, against a median of 34 |
+
+A larger cluster has more chances of such a VM, which is the main reason that 16 partitions do not hold four times the rate of 4
+at the same p99. I therefore ranked the VMs by round trip and steal for 8 to 12 s before planning. That helps for a minute or
+two. Not built: a primary that hands over, and a gateway that drains, when it is slower than its peers. Both need a measure that
+peers can compare, or an overload would make every node step down in turn.
+
+## The long gaps of the fault campaign
+
+The logs of the three unexplained runs in [fault-campaign.md](fault-campaign.md) are gone, and their seeds now draw other faults.
+So I ran 52 new seeds of `wex chaos --fix-shards 0` on 8-core VMs (903455d), and read the faults of all 11 gaps over 3 s.
+
+| Runs | Gap | Faults |
+|---|---|---|
+| 8 | 6.6 to 10.7 s | Two replicas of a partition restarted together |
+| 1 | 3.4 s | One gateway restarted while the other was paused |
+| 2 | 3.0 and 3.6 s | At 375,000/s, which saturates the VM: one replica restarted just before or after another was cut off |
+
+So a long gap is the start time of a JVM on a saturated machine, after a double fault. One run failed: seed 2170 at 150,000/s had
+54 `FEED_CATCH_UP` violations. Two replicas of a partition were restarting from second 3 until about the time that load eased. I
+believe that the checker ends an outage at the election, although nothing is saved until a backup has recovered.
