@@ -58,6 +58,11 @@
     <field name="savedPosition" id="1" type="int64" description="The end of the replica's saved entries."/>
   </sbe:message>
 
+  <!-- From a replica to a gateway. A SessionStatus follows one of these for every symbol in the journal before it. -->
+  <sbe:message name="ListedSymbol" id="58">
+    <field name="symbol" id="1" type="int64"/>
+  </sbe:message>
+
   <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">
     <field name="loginToken" id="1" type="int64"/>
     <field name="connected" id="2" type="BooleanType"/>

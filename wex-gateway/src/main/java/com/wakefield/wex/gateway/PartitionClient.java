@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,7 @@ final class PartitionClient {
     private final ReportRouter reportRouter = new ReportRouter();
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
     private final Set<Long> connectedLoginTokens = new LinkedHashSet<>();
+    private final LongHashSet symbols = new LongHashSet();
     private final Timer expiryTimer;
     private final List<ReplicaLink> replicas;
     private final ReportSourceSelector sourceSelector;
@@ -92,6 +94,15 @@ final class PartitionClient {
 
     ReportRouter getReportRouter() {
         return reportRouter;
+    }
+
+    void addSymbol(long symbol) {
+        symbols.add(symbol);
+    }
+
+    /** Returns whether a replica has reported that the partition lists {@code symbol}. */
+    boolean hasSymbol(long symbol) {
+        return symbols.contains(symbol);
     }
 
     void countBusyReply() {

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
+import com.wakefield.wex.protocol.codec.ListedSymbolDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -97,6 +98,8 @@ final class ReplicaLink implements ConnectionHandler {
             case SessionStatusDecoder.TEMPLATE_ID ->
                 partition.getReportRouter().onSessionStatus(this, frame.decode(sessionStatusDecoder));
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame.decode(new ReplicaStatusDecoder()));
+            case ListedSymbolDecoder.TEMPLATE_ID ->
+                partition.addSymbol(frame.decode(new ListedSymbolDecoder()).symbol());
             default -> throw frame.createUnexpectedTypeException();
         }
     }

@@ -55,7 +55,7 @@ final class RequestRouter {
         Requests.copy(
                 request,
                 inputEncoder.knownDuplicate(Booleans.encode(knownDuplicate)).request());
-        int partition = directory.findPartition(request.symbol());
+        int partition = findPartition(request.symbol());
         if (partition != Directory.UNKNOWN_SYMBOL) {
             if (Requests.isCancel(request.action()) || policy.admitOrder(loop.getNowNs())) {
                 routes[partition].submit(input);
@@ -69,7 +69,33 @@ final class RequestRouter {
         } else if (knownDuplicate) {
             output.refuse(request, 0, ReportType.DUPLICATE, Reason.NONE);
         } else {
-            output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+            routeUnknownSymbol(request);
         }
+    }
+
+    /** The directory lacks a symbol that was listed while this gateway was unreachable, until its next poll. */
+    private int findPartition(long symbol) {
+        int partition = directory.findPartition(symbol);
+        for (int index = 0; partition == Directory.UNKNOWN_SYMBOL && index < routes.length; index++) {
+            if (routes[index].hasSymbol(symbol)) {
+                partition = index;
+            }
+        }
+        return partition;
+    }
+
+    /** A partition that has not confirmed the login may list the symbol, and hold an earlier copy or the target. */
+    private void routeUnknownSymbol(RequestDecoder request) {
+        for (SessionRoute route : routes) {
+            if (!route.isConfirmed()) {
+                if (Requests.isCancel(request.action())) {
+                    route.submit(input);
+                } else {
+                    output.refuse(request, 0, ReportType.UNAVAILABLE, Reason.UNKNOWN_SYMBOL);
+                }
+                return;
+            }
+        }
+        output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
     }
 }

@@ -42,6 +42,11 @@ final class SessionRoute {
         return confirmed;
     }
 
+    /** Once the login is confirmed, this holds for every symbol that an earlier login can have traded here. */
+    boolean hasSymbol(long symbol) {
+        return partition.hasSymbol(symbol);
+    }
+
     int getHeldBytes() {
         return waiting ? heldInputs.size() * HeldInputs.SLOT_LENGTH : 0;
     }

@@ -15,6 +15,7 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeConfig;
@@ -23,10 +24,12 @@ import com.wakefield.wex.gateway.TestMember.Received;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.partition.MarketOperations.Command;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class OperatorCommandsTest {
+    private static final long NEWCO = Symbols.encode("NEWCO");
     private static final Command HALT_ACME =
             new Command(7, TRADING_DAY, "halt ACME", 0, List.of(new MarketCommand(MarketCommand.Action.HALT, "ACME")));
     private static final Command RESUME_ACME = new Command(
@@ -146,12 +150,64 @@ class OperatorCommandsTest {
         assertThat(dropCopy.getReportTypes()).containsExactly(ReportType.ACCEPTED);
     }
 
+    @Test
+    void shouldRouteARetryAndACancelAtAGatewayThatMissedTheListing() {
+        enterInNewListing().crash();
+        exchange.runForMs(1_000);
+
+        member.enter(1, NEWCO, Side.BUY, 100);
+        member.getSession().cancel(1, NEWCO);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .containsExactly(ReportType.ACCEPTED, ReportType.DUPLICATE, ReportType.CANCELED);
+    }
+
+    @Test
+    void shouldNotRejectAMissedListingWhileItsPartitionIsUnreachable() {
+        SimulatedProcess informedGateway = enterInNewListing();
+        exchange.getReplicas(0).forEach(node -> exchange.getProcess(node).pause());
+        informedGateway.crash();
+        exchange.runForMs(1_000);
+
+        member.enter(1, NEWCO, Side.BUY, 100);
+        member.getSession().cancel(1, NEWCO);
+        exchange.runForMs(50);
+        exchange.getReplicas(0).forEach(node -> exchange.getProcess(node).resume());
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .containsExactly(ReportType.ACCEPTED, ReportType.UNAVAILABLE, ReportType.CANCELED);
+    }
+
+    /** Lists NEWCO in partition 0, enters order 1, and returns the only gateway that has the new configuration. */
+    private SimulatedProcess enterInNewListing() {
+        exchange.getProcess(exchange.getGateway(1)).crash();
+        exchange.runForMs(1_000);
+        exchange.start(exchange.getGateway(1));
+        exchange.runForMs(1_000);
+        List<Listing> listings = new ArrayList<>(config.listings());
+        listings.add(new Listing("NEWCO", TestExchange.TEN_DOLLARS, 1, 0));
+        List<NodeConfig> nodes = new ArrayList<>(exchange.getReplicas(0));
+        nodes.add(exchange.getGateway(0));
+        applyRevision1(nodes, listings, config.accounts(), List.of());
+        callPrimary(MarketOperations.EXECUTE, APPLY_REVISION_1);
+        member.enter(1, NEWCO, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+        return exchange.getProcess(exchange.getGateway(0));
+    }
+
     private void applyRevision1(List<NodeConfig> nodes, List<Account> accounts, List<MemberRules> members) {
+        applyRevision1(nodes, config.listings(), accounts, members);
+    }
+
+    private void applyRevision1(
+            List<NodeConfig> nodes, List<Listing> listings, List<Account> accounts, List<MemberRules> members) {
         ClusterConfig changed = new ClusterConfig(
                 TRADING_DAY,
                 config.settings(),
                 config.nodes(),
-                config.listings(),
+                listings,
                 accounts,
                 config.clusterSecret(),
                 config.tls(),

@@ -3,11 +3,14 @@ package com.wakefield.wex.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusEncoder;
 import com.wakefield.wex.replication.Replica;
@@ -17,6 +20,7 @@ import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import org.agrona.collections.IntHashSet;
 
@@ -40,6 +44,7 @@ final class ReportSender {
     private final SessionStatusEncoder statusEncoder = new SessionStatusEncoder();
     private final DeltaCodec codec = ReportBlock.createCodec();
     private boolean loading;
+    private int sentSymbolCount;
 
     private record ReplayRequest(int session, long nextReportSequence) {}
 
@@ -59,6 +64,7 @@ final class ReportSender {
 
     void sendStatus(int session, boolean endsReplay) {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
+        sendNewSymbols(engine);
         connection
                 .append(statusEncoder)
                 .session(session)
@@ -86,6 +92,10 @@ final class ReportSender {
     }
 
     int doWork() {
+        // Otherwise the whole list would delay the first status, which may be that of a failover.
+        if (sentSymbolCount == 0 && replica.getServingRole() != ReplicaRole.RECOVERING) {
+            sendNewSymbols(replica.getDrainedStateMachine().getEngine());
+        }
         int workCount = 0;
         while (!loading && !replayRequests.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
             startReplay(replayRequests.remove());
@@ -98,6 +108,14 @@ final class ReportSender {
             skippedSessions.clear();
         }
         return workCount;
+    }
+
+    private void sendNewSymbols(MatchingEngine engine) {
+        List<OrderBook> books = engine.getBooks();
+        while (sentSymbolCount < books.size()) {
+            OrderBook book = books.get(sentSymbolCount++);
+            connection.append(new ListedSymbolEncoder()).symbol(book.getSymbol());
+        }
     }
 
     private void startReplay(ReplayRequest request) {
