@@ -140,6 +140,21 @@ class SessionProtocolTest {
     }
 
     @Test
+    void shouldRejectAnOrderThatIsResentFromThePreviousTradingDay() {
+        TestInitiator member = exchange.connect("fix-1");
+        member.nextSeqNum = 3;
+        member.sendLogon("");
+        member.expectMessage("35=A");
+        member.expectMessage("35=2|7=1|16=0");
+
+        member.send(TestInitiator.formatOrder("11=A") + "|34=1|43=Y|122=20000101-15:59:00");
+        member.resend(2, "35=4|123=Y|36=4");
+
+        member.expectMessage("35=3|45=1|371=122|373=5");
+        member.enterOrder("11=A");
+    }
+
+    @Test
     void shouldProcessAnOrderRightAfterAResetButRememberTheClOrdIds() {
         TestInitiator member = exchange.logOn("fix-1");
         member.enterOrder("11=A");

@@ -38,6 +38,19 @@ final class Headers {
         }
     }
 
+    /**
+     * Throws an {@link InvalidFieldException} for a resent request that is older than the trading day. An engine that
+     * has kept the previous day's sequence numbers resends all of that day's orders, whose ClOrdIDs are free again.
+     */
+    static void checkResendAge(Fields fields, long dayAgeNs) {
+        // Comparing ages cancels the offset of the member's clock. Truncation can add up to a second to this one.
+        long ageSeconds =
+                fields.getEpochSecond(FIX44Tags.SendingTime) - fields.getEpochSecond(FIX44Tags.OrigSendingTime);
+        if (ageSeconds > NANOSECONDS.toSeconds(dayAgeNs) + 1) {
+            throw Fields.createValueException(FIX44Tags.OrigSendingTime, "within the current trading day");
+        }
+    }
+
     /** Returns whether a Logout has to follow the Reject for {@code failure}. */
     static boolean endsSession(InvalidFieldException failure) {
         return failure.getSessionRejectReason() == SessionRejectReasonValues.CompIDProblem

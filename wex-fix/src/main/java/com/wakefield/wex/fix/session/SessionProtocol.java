@@ -200,6 +200,10 @@ final class SessionProtocol {
                     BusinessRejectReasonValues.NotAuthorized,
                     "a drop copy may not send requests"));
         } else {
+            if (fields.isSet(FIX44Tags.PossDupFlag)) {
+                long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
+                Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
+            }
             boolean busy =
                     (msgType == FIX44MsgTypes.NewOrderSingle || msgType == FIX44MsgTypes.OrderCancelReplaceRequest)
                             && isBusy();

@@ -74,12 +74,18 @@ public final class FixState implements StateMachine {
     private final ReportDecoder report = new ReportDecoder();
     private Listener listener = NO_LISTENER;
     private Day day = new Day(0, 0, 0, 0, 0);
+    private long dayStartNs;
     private long hashSeed;
     private long stateHash;
 
     /** Returns the journal's day, whose {@code tradingDay} is 0 until it has started. */
     public Day getDay() {
         return day;
+    }
+
+    /** Returns the wall clock time at which this shard started its trading day. */
+    public long getDayStartNs() {
+        return dayStartNs;
     }
 
     /** Returns the sessions in the order of their creation. */
@@ -118,6 +124,7 @@ public final class FixState implements StateMachine {
                 new int[] {day.tradingDay, day.shard, day.shardCount, day.partitionCount, day.maxClOrdIdCount}) {
             output.writeInt(value);
         }
+        output.writeLong(dayStartNs);
         output.writeLong(hashSeed);
         output.writeLong(stateHash);
         arena.writeTo(output);
@@ -134,6 +141,7 @@ public final class FixState implements StateMachine {
     public void readSnapshot(DataInput input) throws IOException {
         FormatVersions.check("the FIX gateway snapshot", input.readInt(), FORMAT_VERSION);
         day = new Day(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readInt());
+        dayStartNs = input.readLong();
         hashSeed = input.readLong();
         stateHash = input.readLong();
         arena.readFrom(input);
@@ -177,7 +185,8 @@ public final class FixState implements StateMachine {
                         getSession(input.decode(new FixDisconnectInputDecoder()).session()));
             case FixAccountInputDecoder.TEMPLATE_ID ->
                 onAccount(input.decode(new FixAccountInputDecoder()), timestampNs);
-            case FixStartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new FixStartDayInputDecoder()));
+            case FixStartDayInputDecoder.TEMPLATE_ID ->
+                onStartDay(input.decode(new FixStartDayInputDecoder()), timestampNs);
             default -> throw input.createUnexpectedTypeException();
         }
     }
@@ -220,10 +229,11 @@ public final class FixState implements StateMachine {
                 NANOSECONDS.toMicros(timestampNs) + 1);
     }
 
-    private void onStartDay(FixStartDayInputDecoder input) {
+    private void onStartDay(FixStartDayInputDecoder input, long timestampNs) {
         FormatVersions.check("the FIX gateway journal", input.formatVersion(), FORMAT_VERSION);
         day = new Day(
                 input.tradingDay(), input.shard(), input.shardCount(), input.partitionCount(), input.maxClOrdIdCount());
+        dayStartNs = timestampNs;
         hashSeed = input.hashSeed();
     }
 
