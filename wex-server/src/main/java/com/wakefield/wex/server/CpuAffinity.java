@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class CpuAffinity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CpuAffinity.class);
     private static final String MASK_FIELD = "Cpus_allowed:";
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final List<Integer> allCpus;
     private final List<Integer> dedicatedCpus;
@@ -48,7 +49,7 @@ public final class CpuAffinity implements AutoCloseable {
                 // Device interrupts usually go to the first or the last CPU, so both are among the shared ones.
                 Collections.rotate(cpus, 1);
                 int sharedCount = cpus.size() - plan.dedicatedCpuCount();
-                runTaskset("-apc", cpus.subList(0, sharedCount), "/proc/self");
+                moveAllThreads(cpus.subList(0, sharedCount));
                 return new CpuAffinity(cpus, cpus.subList(sharedCount, cpus.size()));
             } catch (IOException e) {
                 LOG.warn("running without CPU affinity: {}", e.getMessage());
@@ -79,7 +80,7 @@ public final class CpuAffinity implements AutoCloseable {
     void restoreProcess() {
         if (!allCpus.isEmpty()) {
             try {
-                runTaskset("-apc", allCpus, "/proc/self");
+                moveAllThreads(allCpus);
             } catch (IOException e) {
                 LOG.warn("cannot restore the CPU affinity: {}", e.getMessage());
             }
@@ -138,6 +139,20 @@ public final class CpuAffinity implements AutoCloseable {
             LOG.warn("cannot lock {}: {}", path, e.toString());
         }
         return false;
+    }
+
+    /** Retries, because {@code taskset} gives up on the remaining threads when one has ended since it listed them. */
+    private static void moveAllThreads(List<Integer> cpus) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                runTaskset("-apc", cpus, "/proc/self");
+                return;
+            } catch (IOException e) {
+                if (attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static void runTaskset(String flags, List<Integer> cpus, String procLink) throws IOException {
