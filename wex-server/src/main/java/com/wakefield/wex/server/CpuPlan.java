@@ -54,6 +54,15 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
     }
 
     /**
+     * Returns whether the nodes of {@code host} outnumber its CPUs and do not warm up. Their optimizing compilers would
+     * then take a third of the CPU time in the first surge. See journal/new-user-check.md.
+     */
+    public static boolean isOversubscribed(List<NodeConfig> nodes, String host, int cpuCount) {
+        return nodes.stream().filter(node -> node.host().equals(host)).count() > cpuCount
+                && forHost(nodes, host, cpuCount).spinNs() == 0;
+    }
+
+    /**
      * Returns whether {@code node} polls and is pinned where the plan allows it. Every cluster has one FIX shard, which
      * may be idle and must not cost the other nodes their CPUs. Only a cluster with more is sized for FIX.
      */

@@ -55,6 +55,14 @@ class CpuPlanTest {
                 .isEqualTo(expectedCpuCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, true", "8, true", "15, true", "16, false", "32, false"})
+    void shouldCallADefaultClusterOversubscribedBelowSixteenCpus(int cpuCount, boolean expected) {
+        List<NodeConfig> nodes = NodePlanner.planNodes(NodeCounts.forCores(cpuCount), List.of(LOOPBACK), 7000);
+
+        assertThat(CpuPlan.isOversubscribed(nodes, LOOPBACK, cpuCount)).isEqualTo(expected);
+    }
+
     @Test
     void shouldReadACpuMaskOfSeveralWords() throws IOException {
         List<String> status = List.of("Name:\tjava", "Cpus_allowed:\t1,0000000d", "Cpus_allowed_list:\t0,2-3,32");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.CpuPlan;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.NodeServer;
 import java.io.IOException;
@@ -30,6 +31,10 @@ public final class NodeProcess {
         Files.createDirectories(logFile.getParent());
         builder.command().addAll(List.of("--dir", directory.path().toString(), "--name", node.name()));
         builder.environment().put("WEX_NODE_KIND", EnumNames.format(node.kind()));
+        int cpuCount = Runtime.getRuntime().availableProcessors();
+        if (node.isOnLoopback() && CpuPlan.isOversubscribed(directory.getNodes(), node.host(), cpuCount)) {
+            builder.environment().put("WEX_OVERSUBSCRIBED", "1");
+        }
         this.process = builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .start();
