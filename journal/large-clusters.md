@@ -71,3 +71,9 @@ So I ran 52 new seeds of `wex chaos --fix-shards 0` on 8-core VMs (903455d), and
 So a long gap is the start time of a JVM on a saturated machine, after a double fault. One run failed: seed 2170 at 150,000/s had
 54 `FEED_CATCH_UP` violations. Two replicas of a partition were restarting from second 3 until about the time that load eased. I
 believe that the checker ends an outage at the election, although nothing is saved until a backup has recovered.
+
+## Other runs
+
+The scaling sweep (903455d) gave each size the same mix of hosts: every fourth, every second or every one of the ranking. Two of
+its runs are not in the docs: 8 partitions with 1,200 sessions had 12 / 126 ms and 0.5% busy at 1.5M/s, and 1.4% busy at 3M/s, with
+the same slow primary. Two rehearsals of the rate decision with 100,000 subscribers had 12 / 35 and 13 / 74 ms.
