@@ -17,11 +17,20 @@ final class PartitionOutages {
     private final List<Outage> outages = new ArrayList<>();
     private long lastEpoch = Long.MAX_VALUE;
     private long lastTimestampNs;
+    private long previousEpochEndNs;
+    private boolean followsElection;
 
     void onEntry(LogRecord entry) {
-        if (entry.getEpoch() > lastEpoch && entry.getTimestampNs() - lastTimestampNs >= MIN_DURATION_NS) {
-            outages.add(new Outage(lastTimestampNs, entry.getTimestampNs()));
+        boolean startsEpoch = entry.getEpoch() > lastEpoch;
+        if (startsEpoch) {
+            previousEpochEndNs = lastTimestampNs;
         }
+        // A primary that had to wait for a backup writes a second empty entry once its first one is saved.
+        boolean endsOutage = startsEpoch || (followsElection && entry.getPayloadLength() == 0);
+        if (endsOutage && entry.getTimestampNs() - previousEpochEndNs >= MIN_DURATION_NS) {
+            outages.add(new Outage(previousEpochEndNs, entry.getTimestampNs()));
+        }
+        followsElection = startsEpoch;
         lastEpoch = entry.getEpoch();
         lastTimestampNs = entry.getTimestampNs();
     }

@@ -140,7 +140,7 @@ class FeedPromisesTest {
         pauseReading(0, 2_000);
         receiveBook(3, digestAfterTrade, 9_000);
 
-        assertViolates(checkWithNextEntry(2, 8_000));
+        assertViolates(checkWithNextEntries(2, 8_000));
     }
 
     @Test
@@ -148,7 +148,23 @@ class FeedPromisesTest {
         pauseReading(0, 2_000);
         receiveBook(3, digestAfterTrade, 9_001);
 
-        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldExtendAnOutageUntilTheNewEpochIsSaved() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_000);
+
+        assertViolates(checkWithNextEntries(2, 5_000, 8_000));
+    }
+
+    @Test
+    void shouldNotExtendAnOutageToALaterEmptyEntry() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_001);
+
+        assertViolates(checkWithNextEntries(2, 5_000, 8_000, 8_500), Promise.FEED_CATCH_UP);
     }
 
     @Test
@@ -156,7 +172,7 @@ class FeedPromisesTest {
         pauseReading(0, 2_000);
         receiveBook(1, digestAfterBid, 8_100);
 
-        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
     }
 
     @Test
@@ -166,7 +182,7 @@ class FeedPromisesTest {
         writer.recordBook(SUBSCRIBER + 1, ACME, 3, DEPTH, digestAfterTrade, 8_100 * MILLISECOND_NS);
         receiveBook(3, digestAfterTrade, 9_001);
 
-        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
     }
 
     @Test
@@ -175,7 +191,7 @@ class FeedPromisesTest {
         pauseReading(7_000, 12_000);
         receiveBook(3, digestAfterTrade, 12_100);
 
-        assertViolates(checkWithNextEntry(2, 8_000));
+        assertViolates(checkWithNextEntries(2, 8_000));
     }
 
     @Test
@@ -183,7 +199,7 @@ class FeedPromisesTest {
         pauseReading(0, 10);
         receiveBook(3, digestAfterTrade, 1_011);
 
-        assertViolates(checkWithNextEntry(2, 999), Promise.FEED_CATCH_UP);
+        assertViolates(checkWithNextEntries(2, 999), Promise.FEED_CATCH_UP);
     }
 
     @Test
@@ -191,7 +207,7 @@ class FeedPromisesTest {
         pauseReading(0, 2_000);
         receiveBook(3, digestAfterTrade, 3_001);
 
-        assertViolates(checkWithNextEntry(1, 8_000), Promise.FEED_CATCH_UP);
+        assertViolates(checkWithNextEntries(1, 8_000), Promise.FEED_CATCH_UP);
     }
 
     @Test
@@ -199,7 +215,7 @@ class FeedPromisesTest {
         writer.recordLoadEased(10 * MILLISECOND_NS);
         writer.recordReadingStopped(SUBSCRIBER, 2_000 * MILLISECOND_NS);
 
-        assertViolates(checkWithNextEntry(2, 8_000), Promise.FEED_CATCH_UP);
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
     }
 
     private void pauseReading(long startMs, long endMs) {
@@ -207,10 +223,12 @@ class FeedPromisesTest {
         writer.recordReadingResumed(SUBSCRIBER, endMs * MILLISECOND_NS);
     }
 
-    /** Checks against journals in which an empty entry follows the trade, which is in epoch 1 at time 0. */
-    private CheckResult checkWithNextEntry(long epoch, long timeMs) {
+    /** Checks against journals in which empty entries follow the trade, which is in epoch 1 at time 0. */
+    private CheckResult checkWithNextEntries(long epoch, long... timesMs) {
         List<Input> journal = run.copyJournal();
-        journal.add(Input.createEmpty(epoch, timeMs * MILLISECOND_NS));
+        for (long timeMs : timesMs) {
+            journal.add(Input.createEmpty(epoch, timeMs * MILLISECOND_NS));
+        }
         return Checker.check(
                 run.finishHistories(), ScriptedRun.createReplicas(List.of(journal, journal, journal)), Runnable::run);
     }

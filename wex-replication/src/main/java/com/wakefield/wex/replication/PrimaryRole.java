@@ -33,6 +33,9 @@ final class PrimaryRole {
     /** A backup with this much unsent output gets no more. It is later served from the cache or the disk. */
     private static final int MAX_PENDING_BYTES = 256 * 1024;
 
+    /** Longer than an ordinary failover, which a second entry would only delay. */
+    private static final long MAX_UNRECORDED_START_DELAY_NS = MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     private final ReplicaState state;
     private final PeerSet peerSet;
@@ -43,6 +46,8 @@ final class PrimaryRole {
     private long acknowledgedPosition;
     private long timedPosition;
     private long timedStartNs;
+    private long electionNs;
+    private boolean firstEntrySaved;
 
     PrimaryRole(EventLoop loop, ReplicaState state, PeerSet peerSet, Storage<?> storage) {
         this.loop = loop;
@@ -57,6 +62,8 @@ final class PrimaryRole {
         state.setRole(ReplicaRole.PRIMARY);
         acknowledgedPosition = 0;
         timedPosition = 0;
+        electionNs = loop.getNowNs();
+        firstEntrySaved = false;
         sealEntry();
     }
 
@@ -102,6 +109,9 @@ final class PrimaryRole {
         long savedPosition = Math.min(acknowledgedPosition, storage.getSyncer().getStoredPosition());
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), savedPosition)) {
             state.advanceSavedPosition(savedPosition);
+            if (!firstEntrySaved) {
+                onFirstEntrySaved();
+            }
         }
         if (timedPosition != 0 && timedPosition <= savedPosition) {
             timedPosition = 0;
@@ -165,6 +175,14 @@ final class PrimaryRole {
                     streams.get(index).storedPosition = ack.storedPosition();
                 }
             }
+        }
+    }
+
+    /** A restarted backup replays before it acknowledges. A second empty entry records when that outage ended. */
+    private void onFirstEntrySaved() {
+        firstEntrySaved = true;
+        if (loop.getNowNs() - electionNs > MAX_UNRECORDED_START_DELAY_NS) {
+            sealEntry();
         }
     }
 

@@ -2,12 +2,16 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
@@ -52,6 +56,25 @@ class RecoveryTest {
 
         assertThat(replicaSet.waitForPrimary()).isSameAs(holders.get(1));
         replicaSet.assertConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 1", "150, 2"})
+    void shouldRecordWhenANewEpochIsSavedOnlyIfThatIsDelayed(int delayMs, int expectedEntryCount) {
+        replicaSet.saveInputs(1);
+        replicaSet.finishBackgroundWork();
+        TestReplica voter = replicaSet.getBackups().get(1);
+        long oldEndPosition = backup.getReplica().getEndPosition();
+
+        replicaSet.waitForPrimary().crash();
+        replicaSet.waitUntil(() -> backup.getReplica().getRole() == ReplicaRole.PRIMARY);
+        voter.getProcess().pause();
+        replicaSet.getSimulation().runFor(Duration.ofMillis(delayMs));
+        voter.getProcess().resume();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(backup.getReplica().getSavedPosition() - oldEndPosition)
+                .isEqualTo((long) expectedEntryCount * LogRecord.HEADER_LENGTH);
     }
 
     @Test
