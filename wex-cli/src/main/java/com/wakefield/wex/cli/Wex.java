@@ -13,6 +13,7 @@ import com.wakefield.wex.cli.load.LoadCommand;
 import com.wakefield.wex.cli.load.SummaryCommand;
 import com.wakefield.wex.cli.order.OrderCommand;
 import com.wakefield.wex.cli.workload.WorkloadCommand;
+import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import picocli.AutoComplete;
@@ -74,12 +75,17 @@ public final class Wex {
                 .setExecutionExceptionHandler(Wex::reportFailure);
     }
 
-    /** Omits the usage text, which would scroll the cause off the screen. */
+    /** Omits the list of options, which would scroll the cause off the screen. */
     private static int reportUsageError(ParameterException exception) {
         CommandLine commandLine = exception.getCommandLine();
-        commandLine.getErr().println("wex: " + exception.getMessage());
-        UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
-        commandLine.getErr().println("See '" + commandLine.getCommandSpec().qualifiedName() + " --help'.");
+        PrintWriter errors = commandLine.getErr();
+        errors.println("wex: " + String.valueOf(exception.getMessage()).replaceFirst("^Error: ", ""));
+        if (UnmatchedArgumentException.printSuggestions(exception, errors)
+                || commandLine.getSubcommands().isEmpty()) {
+            errors.println("See '" + commandLine.getCommandSpec().qualifiedName() + " --help'.");
+        } else {
+            commandLine.usage(errors);
+        }
         return CommandLine.ExitCode.USAGE;
     }
 
