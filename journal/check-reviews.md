@@ -54,7 +54,7 @@ If any one node is not ready when the peak ends, the run ignores every `FEED_CAT
 broad: with one backup, gateway or standby publisher down, the promise still holds. A slow recovery, itself a defect, also turns the
 check off. Other promises are unaffected, and the run's result line says so. Such runs are no evidence for catch-up. The exemption
 should require that all publishers of a partition, or a subscriber's relay, were unavailable; `wex check` now handles partition outages.
-This is not changed yet.
+The [second review](#second-review) covers that change.
 
 ## `FEED_CATCH_UP` during a partition outage
 
@@ -79,3 +79,28 @@ deadline also moves for older events that a running relay could have delivered. 
 to replay the journal, as in run 10, still fail: that delay is the product's.
 
 On 1d588a7, a repeat of the power loss on three replicas in sync mode was clean: 1,998,396 requests and an outage of 14.2 s.
+
+## Second review
+
+A model that wrote none of them read the changes to existing tests and checks between 819c5ca and 903455d.
+
+| Change | Verdict |
+|---|---|
+| Without journals, a self-trade or collar cancel leaves its symbol unchecked | Weaker. Tightened |
+| `StreamHasher` takes the sequence from the report instead of counting | As strict: `ReceivedStream` reports gaps and repeats first, and the hash covers the sequence |
+| Two planted bugs must be caught by named scenarios instead of seeds | As strict: the scenario must also pass without the bug. It is no longer evidence that seeds reach those bugs |
+| `publish-mid-sweep` now rounds the sequence down to an even number | An easier bug: it mislabels about half of all books. `FeedPromisesTest` still covers a book from the middle of an input |
+| `wex chaos` ignores `FEED_CATCH_UP` only if injected faults have left a whole tier down | Stricter |
+| `FuzzTargetsTest`'s timeout, 120 s to 900 s | As strict for endless loops, but it hid a slow set-up. 120 s again; see [ci.md](ci.md) |
+| The simulator's feed timeout, 12 s to 6 s; `FeedFailoverTest`'s limit, 750 ms to 500 ms | Stricter |
+| `BookCodecTest` no longer covers differences | Weaker: `DifferenceBatchTest` lacked truncation. Added |
+| `HistoryRecorderTest` deleted with its class | Weaker: no test filled the writer's buffer pool. `HistoryFileTest` now does |
+| `HealthServerTest` deleted with its class | As strict: `HttpServerTest` has both cases |
+
+**Protective cancels.** Histories hold neither members nor collars, so the replay cannot follow such a cancel. But the change also
+dropped the feed violations found before it: one self-trade in the afternoon hid a wrong book from the morning. The violations of the
+first faulty input are now kept if that input ends before the cancel. A cancel that falsely claims a protection still appears only
+as `Not checked`; the check with journals reports it.
+
+**Catch-up.** The exemption now follows injected faults, not health, so a node that fails by itself is not excused. It still covers
+all partitions when the publishers of only one are down, and lasts as long as their restart does. The result line names such runs.

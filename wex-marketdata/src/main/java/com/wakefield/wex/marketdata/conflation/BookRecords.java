@@ -63,11 +63,6 @@ public final class BookRecords {
         return getWord(topicIndex, TIMESTAMP_WORD);
     }
 
-    /** Returns whether the record has this status and staleness. */
-    public boolean hasState(int topicIndex, TradingStatus status, boolean stale) {
-        return getWord(topicIndex, STATE_WORD) == encodeState(status, stale);
-    }
-
     /** Reads the cache lines of the top of book, and returns a sum that the caller must store. */
     public long loadTop(int topicIndex) {
         return getWord(topicIndex, SEQUENCE_WORD) + getWord(topicIndex, ASKS_WORD + 1);

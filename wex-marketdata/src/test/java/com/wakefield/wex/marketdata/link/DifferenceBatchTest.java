@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.EventLoop;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -51,7 +52,7 @@ class DifferenceBatchTest {
     }
 
     @Test
-    void shouldRefuseEveryFlippedBit() {
+    void shouldRefuseEveryFlippedBitAndEveryTruncation() {
         String expected = describeBook(child);
         publishRandomBook();
         byte[] frame = encodeFrame();
@@ -60,6 +61,11 @@ class DifferenceBatchTest {
             byte[] damaged = frame.clone();
             damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
             assertThatThrownBy(() -> applyFrame(damaged)).isInstanceOf(ProtocolException.class);
+        }
+        for (short length = Frame.HEADER_LENGTH; length < frame.length; length++) {
+            byte[] truncated = Arrays.copyOf(frame, length);
+            new UnsafeBuffer(truncated).putShort(0, length, ByteOrder.LITTLE_ENDIAN);
+            assertThatThrownBy(() -> applyFrame(truncated)).isInstanceOf(ProtocolException.class);
         }
         assertThat(describeBook(child)).isEqualTo(expected);
     }
