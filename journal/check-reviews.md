@@ -82,7 +82,7 @@ On 1d588a7, a repeat of the power loss on three replicas in sync mode was clean:
 
 ## Second review
 
-A model that wrote none of them read the changes to existing tests and checks between 819c5ca and 903455d.
+A model that wrote none of them read the changes to existing tests and checks between 819c5ca and d4a8d91.
 
 | Change | Verdict |
 |---|---|
@@ -96,6 +96,11 @@ A model that wrote none of them read the changes to existing tests and checks be
 | `BookCodecTest` no longer covers differences | Weaker: `DifferenceBatchTest` lacked truncation. Added |
 | `HistoryRecorderTest` deleted with its class | Weaker: no test filled the writer's buffer pool. `HistoryFileTest` now does |
 | `HealthServerTest` deleted with its class | As strict: `HttpServerTest` has both cases |
+| `FROZEN_TIER` runs have no stalling subscribers | Necessary, but a weaker workload |
+| A rate-limited load subscriber reads its first 100 ms of bytes at once | The deadline is unchanged. Judged from its description only |
+| `shouldNotGoBackwardsOnARelayThatLags` waits less | As strict: every symbol still changes, and the assertions are the same |
+| `shouldDisconnectInsteadOfServingADamagedBlock` restarts the publisher | As strict: otherwise the damaged block is never read |
+| An outage lasts until the new epoch's first entry is saved | More lenient, and correct: no feed may show an entry before that. Only the entry after an election can extend it |
 
 **Protective cancels.** Histories hold neither members nor collars, so the replay cannot follow such a cancel. But the change also
 dropped the feed violations found before it: one self-trade in the afternoon hid a wrong book from the morning. The violations of the
@@ -104,3 +109,7 @@ as `Not checked`; the check with journals reports it.
 
 **Catch-up.** The exemption now follows injected faults, not health, so a node that fails by itself is not excused. It still covers
 all partitions when the publishers of only one are down, and lasts as long as their restart does. The result line names such runs.
+
+**A frozen tier.** A subscriber that resumes during the freeze cannot meet its deadline, so the old workload had to fail. But nothing now
+measures a subscriber that both stalls and loses its tier; `shouldFailOverSoonAfterResumingOnAFrozenRelay` freezes only one relay. An
+equally strict workload would end the stalls at the thaw. This is not changed yet, so those runs are no evidence for stalling subscribers.
