@@ -3,7 +3,6 @@ package com.wakefield.wex.client;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
-import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -12,6 +11,7 @@ import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -25,13 +25,19 @@ final class RetryQueue {
     private final Long2ObjectHashMap<Repeats> repeatsByOrderId = new Long2ObjectHashMap<>();
     private long highestOrderId;
 
+    // A gateway's refusal of an enter is lost with its connection, but the NOT_OPEN of the cancel after it is replayed.
+    private final Long2LongHashMap notOpenRequestIdsByOrderId = new Long2LongHashMap(Long.MIN_VALUE);
+    private final long firstRequestId;
+    private long firstRequestIdOfConnection;
+
     private static final class Repeats {
         private int unansweredCount;
         private boolean refused;
     }
 
     RetryQueue(long firstRequestId) {
-        requests = new UnansweredRequests(firstRequestId);
+        this.firstRequestId = firstRequestId;
+        this.requests = new UnansweredRequests(firstRequestId);
     }
 
     int size() {
@@ -63,15 +69,24 @@ final class RetryQueue {
         return requests.add(request);
     }
 
+    void onConnectionOpen() {
+        firstRequestIdOfConnection = getNextRequestId();
+    }
+
     void onAnswer(ReportDecoder answer, int partitionCount) {
         if (!answeredPartitionsByRequestId.isEmpty() && !isLastAnswer(answer, partitionCount)) {
             return;
         }
         requests.remove(answer.requestId());
+        boolean isForEarlierConnection =
+                answer.requestId() < firstRequestIdOfConnection && answer.requestId() >= firstRequestId;
+        if (isForEarlierConnection && answer.reportType() == ReportType.NOT_OPEN) {
+            notOpenRequestIdsByOrderId.put(answer.firstOrderId(), answer.requestId());
+        }
         Repeats repeats = repeatsByOrderId.isEmpty() ? null : repeatsByOrderId.get(answer.orderId());
         if (repeats != null) {
             repeats.refused |= answer.reportType() == ReportType.BUSY
-                    || (answer.reportType() == ReportType.REJECTED && answer.reason() == Reason.RATE_LIMIT);
+                    || (answer.reportType() == ReportType.REJECTED && answer.reportSequence() == 0);
             if (repeatRequestIds.remove(answer.requestId()) && --repeats.unansweredCount == 0) {
                 repeatsByOrderId.remove(answer.orderId());
             }
@@ -81,7 +96,7 @@ final class RetryQueue {
     /**
      * Appends the unanswered requests to {@code connection}, in their original order.
      *
-     * @return the repeats that were left out, because a gateway refused their order ID, which must never take effect
+     * @return the orders that were left out, because an answer has already said that they have no effect
      */
     List<RequestDecoder> resend(Connection connection) {
         List<RequestDecoder> unanswered = requests.copyAll();
@@ -90,8 +105,7 @@ final class RetryQueue {
         OrderRequestEncoder encoder = new OrderRequestEncoder();
         for (int index = 0; index < unanswered.size(); index++) {
             RequestDecoder request = unanswered.get(index);
-            Repeats repeats = repeatsByOrderId.get(request.orderId());
-            if (repeats != null && repeats.refused && !Requests.isCancel(request.action())) {
+            if (isRefusedRepeat(request) || precedesItsNotOpenAnswer(request)) {
                 omitted.add(request);
                 continue;
             }
@@ -102,7 +116,18 @@ final class RetryQueue {
                 copy.orderId(nextOrderIds[index]);
             }
         }
+        notOpenRequestIdsByOrderId.clear();
         return omitted;
+    }
+
+    private boolean isRefusedRepeat(RequestDecoder request) {
+        Repeats repeats = repeatsByOrderId.get(request.orderId());
+        return repeats != null && repeats.refused && !Requests.isCancel(request.action());
+    }
+
+    private boolean precedesItsNotOpenAnswer(RequestDecoder request) {
+        return request.action() == Action.ENTER
+                && request.requestId() < notOpenRequestIdsByOrderId.get(request.orderId());
     }
 
     /** A mass cancel for all symbols needs an answer from each partition, unless the gateway has rejected it. */

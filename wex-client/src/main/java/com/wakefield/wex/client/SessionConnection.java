@@ -91,6 +91,7 @@ final class SessionConnection implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection connection) {
+        retryQueue.onConnectionOpen();
         positions.appendResumeMessages(connection);
         // After the first login, a stream whose start was never received may hold reports of this object's requests.
         boolean hasLoggedInBefore = session != 0;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.gateway.TestMember.Received;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -55,6 +56,24 @@ class MemberRulesTest {
         assertThat(member.getReportTypes())
                 .containsOnlyOnce(ReportType.UNAVAILABLE)
                 .doesNotContain(ReportType.REJECTED);
+    }
+
+    @Test
+    void shouldNotResendAnOrderAfterItsCancelWhenItsRefusalWasLost() {
+        NodeConfig gateway = exchange.getGateway(0);
+        exchange.getProcess(exchange.getGateway(1)).crash();
+        exchange.runForMs(1_000);
+        exchange.getSimulation().getNetwork().getLink(gateway.host(), "member").setBlocked(true);
+        IntStream.rangeClosed(1, 11).forEach(orderId -> member.enter(orderId, ACME, Side.BUY, 1));
+        member.getSession().cancel(11, ACME);
+        exchange.start(exchange.getGateway(1));
+        exchange.runForMs(500);
+
+        // The other partition delays LoginAccepted, so the replay precedes the resend.
+        exchange.getReplicas(1).forEach(node -> exchange.getProcess(node).pause());
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).hasSize(12).endsWith(ReportType.NOT_OPEN, ReportType.UNAVAILABLE);
     }
 
     @Test
