@@ -70,10 +70,21 @@ So I ran 52 new seeds of `wex chaos --fix-shards 0` on 8-core VMs (903455d), and
 
 So a long gap is the start time of a JVM on a saturated machine, after a double fault. One run failed: seed 2170 at 150,000/s had
 54 `FEED_CATCH_UP` violations. Two replicas of a partition were restarting from second 3 until about the time that load eased. I
-believe that the checker ends an outage at the election, although nothing is saved until a backup has recovered.
+believe that the checker ends an outage at the election, although nothing is saved until a backup has recovered; 5cd8d20
+changed that.
 
 ## Other runs
 
 The scaling sweep (903455d) gave each size the same mix of hosts: every fourth, every second or every one of the ranking. Two of
 its runs are not in the docs: 8 partitions with 1,200 sessions had 12 / 126 ms and 0.5% busy at 1.5M/s, and 1.4% busy at 3M/s, with
 the same slow primary. Two rehearsals of the rate decision with 100,000 subscribers had 12 / 35 and 13 / 74 ms.
+
+The final runs (94f1158) had 140 VMs, because 180 were not available; that is why 250,000 subscribers ran on 35 edge relays. Their
+p99 was 3.4, 3.6 and 14.6 times the floor's, against a target of 3. In the worst run one gateway lost 1.5 cores: its load host's p99
+was 593 ms, and the median host's 30. Busy replies rose from under 0.01% in the rehearsals to about 0.1%. Credit that follows the
+matcher's speed was added in between, but I did not measure it alone.
+
+The fault run failed the check with 40 `FEED_CATCH_UP` violations, and I neither fixed nor repeated it. The three subscribers that
+the checker named belonged to the lost edge relay and were stalled when it failed. They resumed at about the time that the tier 2
+relay failed. A subscriber waits 400 ms after it resumes before it takes its relay for silent, and I believe that their next relay
+then had no upstream.
