@@ -13,3 +13,5 @@ Those tests used the default settings, so every simulated replica allocated memo
 to raise the fuzz timeout.
 
 Modules now build in parallel, and there is one system test per four cores instead of eight. Neither was measured alone.
+
+A whole run took 13.5 minutes on 14 cores that other work kept busy.
