@@ -27,7 +27,7 @@ final class PartitionMonitor {
     private final ExpectedResults expectedResults = new ExpectedResults();
     private final Map<Long, ReplicaCheck> primariesByEpoch = new HashMap<>();
     private final Map<Long, Long> stateHashesByPosition = new HashMap<>();
-    private final RecordBuffer entries = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+    private RecordBuffer entries = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
     private Runnable transitionListener = () -> {};
 
     PartitionMonitor(List<ClusterNode> replicas, LogSizes logSizes) {
@@ -60,6 +60,9 @@ final class PartitionMonitor {
     /** Adds the entries up to {@code end} to the saved journal. They must be in two journal files at this moment. */
     private void extendSavedJournal(String applierName, JournalEnd end) {
         long startPosition = savedJournal.getEndPosition();
+        if (entries.getBuffer().capacity() < end.position() - startPosition) {
+            entries = new RecordBuffer(Math.toIntExact(end.position() - startPosition));
+        }
         int copyCount = 0;
         for (ClusterNode replica : replicas) {
             if (loadEntries(replica, startPosition, end)) {
