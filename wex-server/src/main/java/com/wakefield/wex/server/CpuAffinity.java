@@ -58,6 +58,27 @@ public final class CpuAffinity implements AutoCloseable {
         return new CpuAffinity(List.of(), List.of());
     }
 
+    /**
+     * Runs {@code task} with the whole process on the shared CPUs if other nodes are pinned, and so may be trading. At
+     * a cluster's start it gets all CPUs.
+     */
+    static void runAvoidingClaimedCpus(CpuPlan plan, Runnable task) {
+        CpuAffinity affinity = confineProcess(plan);
+        // One CPU at a time, so that nodes that start together do not take each other's probes for claims.
+        long claimedCount = affinity.dedicatedCpus.stream()
+                .filter(cpu -> {
+                    try (CpuAffinity probe = new CpuAffinity(List.of(), List.of())) {
+                        return !probe.tryClaim(cpu);
+                    }
+                })
+                .count();
+        if (claimedCount <= affinity.dedicatedCpus.size() / 4) {
+            affinity.restoreProcess();
+        }
+        task.run();
+        affinity.restoreProcess();
+    }
+
     /** Gives the calling thread a free dedicated CPU, or all CPUs if other processes have claimed them all. */
     public synchronized void pinCurrentThread() {
         if (!dedicatedCpus.isEmpty()) {

@@ -91,12 +91,12 @@ final class NodeRunner {
         HttpServer httpServer = new HttpServer();
         NodeMonitor monitor = new NodeMonitor(httpServer, loop, nodeConfig, dataDirectory, startConfig.tls());
         startHttpServer(httpServer);
-        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
+        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasSpareCpus()
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
         if (cpuPlan.spinNs() > 0) {
-            warmUp(monitor, matcherExecutor);
+            CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> warmUp(monitor, matcherExecutor));
         }
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
@@ -145,7 +145,9 @@ final class NodeRunner {
     }
 
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {
-        Disk disk = new FileSystemDisk(dataDirectory, PageCache::evictFile);
+        Disk disk = cpuPlan.hasSpareCpus()
+                ? new FileSystemDisk(dataDirectory, PageCache::evictFile)
+                : new FileSystemDisk(dataDirectory);
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, startConfig, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
