@@ -113,3 +113,9 @@ all partitions when the publishers of only one are down, and lasts as long as th
 **A frozen tier.** A subscriber that resumes during the freeze cannot meet its deadline, so the old workload had to fail. But nothing now
 measures a subscriber that both stalls and loses its tier; `shouldFailOverSoonAfterResumingOnAFrozenRelay` freezes only one relay. An
 equally strict workload would end the stalls at the thaw. This is not changed yet, so those runs are no evidence for stalling subscribers.
+
+## The monitor's buffer (b42f4ea)
+
+Read by the promise checker, who did not write it and did not rerun seed 12813. **As strict as before.** `RecordBuffer.load` stops at
+its capacity, so a range above 128 KiB could match no journal. The whole range must still be intact in two journals, and end at
+the applied epoch and position.

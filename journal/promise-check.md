@@ -40,8 +40,69 @@ sustained overload.
    that it printed are of a stalled subscriber that resumed while a relay was paused. The likely cause is that 750 ms of
    silence and up to 200 ms of backoff leave too little time to reconnect. The others were not traced; the load ended while
    one partition had no quorum and the other no publisher. The run was not repeated.
-2. **Open.** `wex load` does not end while other clients keep filling its resting orders: a 45 s run took 178 s.
+2. **Fixed since.** `wex load` does not end while other clients keep filling its resting orders: a 45 s run took 178 s.
    `SenderGroup.hasFinishedReceiving` measures its timeout from the last report, not from the last answer.
 3. **Fixed in a134511.** A workload's `cancel` row that repeated its order's side, quantity and price was sent as a partial
    cancel to the same total, which left the order open.
 4. **Documented in a134511.** A workload quantity beyond 32 bits is an input error, not a `rejected` report.
+
+# Second check: every protocol
+
+Another helper that had written none of the code extended those clients and the checker from the documents. It read the gateway's
+code for finding 5 first. The promises above are checked again, and these too:
+
+| Promise | Check |
+|---|---|
+| `BUSY` and `REJECTED` are final; a cancel never precedes its order | effects per ID; no `ACCEPTED` after its cancel's `NOT_OPEN` (from run 6) |
+| FIX loses, repeats and changes no report | MsgSeqNums have no gap or reuse; a final resend from 1 equals the originals; the ExecutionReports of traders and drop copies are exactly the replay's events, with CumQty, AvgPx and OrigClOrdID |
+| A ClOrdID takes effect at most once | one outcome each, and a duplicate or status reply for each retry |
+| Post-only and self-trade prevention | the independent book reproduces every event and reason |
+| Halts, the kill switch and cancel on disconnect act when they must, and only then | report times against the commands' and disconnections' times |
+| WebSocket and GLIMPSE show true books; feeds show status changes and new listings | the independent book; the book built from ITCH |
+| The close expires all orders and exports each trade | every field of `trades.csv` |
+
+Two partitions, two gateways, a FIX shard, four publishers and two relays ran on 8 to 14 cores, at load averages of 30 to 100. Three members
+had two native traders, a FIX trader and both drop copies each. Three binary and two WebSocket subscribers, two ITCH readers and a GLIMPSE
+reader recorded too. `wex load` added 2,000 or 3,000 messages/s, native and FIX. Nodes of every kind were killed, paused, wiped, terminated,
+handed over, drained and restarted while an operator halted, blocked and listed. From run 4, all primaries are also killed during the close.
+Runs 3, 8 and 10 have `sync_before_ack`.
+
+| Run | Commit | Faults | Native, FIX requests | Reports | Books | Trades | Catch-up | Violations | `wex check` |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | cbdcf1b | 12 | 164,332, 73,391 | 705,976 | 235,870 | 59,131 | 445 ms | 2: finding 5 | 24: finding 7 |
+| 2 | fab8bf4, before a rebase | 57 | 312,143, 148,082 | 1,184,412 | 498,131 | 98,570 | 455 ms | 0 | 9: finding 7 |
+| 3 | the same | 59 | 297,553, 151,706 | 1,502,785 | 507,805 | 118,274 | 433 ms | 2: finding 6 | 4: finding 7 |
+| 4 | 5cd8d20 | 79 | 283,237, 142,811 | 1,064,556 | 464,816 | 93,087 | 232 ms | 0 | clean |
+| 5 | 5cd8d20 | 54 | 257,792, 128,835 | 1,029,663 | 431,452 | 87,876 | 508 ms | 0 | clean |
+| 6 | 2c6d5f6 | 49 | 206,693, 107,958 | 1,009,174 | 362,125 | 81,223 | 402 ms | 0 | clean |
+| 7 | 1e8d8db | 46 | 221,352, 106,384 | 868,708 | 383,049 | 76,564 | 198 ms | 0 | clean |
+| 8 | 1e8d8db | 62 | 219,182, 113,312 | 865,742 | 371,413 | 75,943 | 412 ms | 1: finding 9 | clean |
+| 9 | 0cd8c3b | 38 | 161,438, 72,723 | 633,040 | 276,274 | 53,561 | 440 ms | 0 | clean |
+| 10 | 0cd8c3b | 37 | 154,597, 80,314 | 598,819 | 250,528 | 49,351 | 4,509 ms | 1: finding 10 | clean |
+
+The checker detected five of five mutations: in a fill, a WebSocket book, ITCH, the export and a FIX drop copy. Not covered: network
+partitions, power loss, sustained overload, TLS, collars, `next-day`, and whether a rejected post-only order would really have traded.
+
+## Findings
+
+5. **Fixed in fab8bf4.** A gateway that was paused during `list-symbol` rejected two retries that had taken effect. It would also have rejected
+   cancels of open orders. `UNAVAILABLE` at or below the mark would fix only orders. Disconnecting members when symbol counts differ would never
+   end if a journal had a symbol that the files lack. So replicas send their symbols before they confirm a login.
+6. **Fixed in 2c6d5f6.** Two resent orders took effect after later cancels, and one after its own. A gateway's refusal is lost with the connection,
+   while the cancel's `NOT_OPEN` is replayed. A test showed the same in the Java library. Raising the mark at such a cancel would change the replay
+   of existing journals. So the library, and my client from run 6, omit that order. A resent order can still follow a cancel of another order.
+   `docs/guarantees.md` lists the double failures that remain of findings 5 and 6.
+7. **A documented limit.** Runs 1 to 3 kill both publishers of partition 1, and the load's stalling subscribers missed `FEED_CATCH_UP`. In each run,
+   the first printed case stops at the second of that kill; I did not trace the others. **Later runs keep one publisher**, so their clean results
+   do not cover that fault.
+8. **Changed in 5cd8d20.** Chaos seed 2170 failed `FEED_CATCH_UP` while two replicas restarted. The checker ended an outage at the election, but a
+   recovering backup acknowledges only after its replay. Ending it at the next input would excuse any idle time, so the primary now journals
+   the end of a wait above 100 ms. That run's journals were not available and I did not repeat it: the cause is inferred from the code.
+9. **Within the promise.** A FIX session's orders survived 7.34 s without a logon while its shard had no quorum. My threshold is 6.9 s, but
+   `docs/fix.md` allows 7.5 s for that case.
+10. **Probably my client.** One subscriber got one symbol's last book 4.5 s late, in mid-run; another had it after 143 ms. It read nothing for 3.9 s,
+    and then 119 unconflated updates from before that gap. So the relay had produced them in time, and I infer that the Python process stalled.
+
+The table omits false alarms of my checker, which I corrected: a kill switch judged after its release, cancel on disconnect in a partition
+that was down, its mass cancels when repeated or after a client's exit, status events after a symbol's last report, and the ClOrdID of
+a status report (now documented).
