@@ -13,11 +13,9 @@ import java.util.List;
  *
  * @param spinNs how long an idle replica or gateway polls before it blocks
  * @param dedicatedCpuCount the CPUs that each run one thread and nothing else; 0 leaves placement to the kernel
- * @param hasSpareCpus whether each replica has a second dedicated CPU, for matching, and logs are evicted from the
- *     {@link PageCache}. Both shorten a partition's tail latency, but on a full host they would take CPU time from
- *     gateways and feeds; see journal/one-partition.md
+ * @param hasMatcherThreads whether each replica has a second dedicated CPU, for matching
  */
-public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasSpareCpus) {
+public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThreads) {
     /** Neither spins nor pins. */
     public static final CpuPlan SHARED = new CpuPlan(0, 0, false);
 
@@ -50,9 +48,9 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasSpareCpus) 
         long replicaCount = hostNodes.stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA)
                 .count();
-        boolean hasSpareCpus = pins && loopCount + clientCount + replicaCount + 2 * sharedCpuCount <= cpuCount;
-        long dedicatedCpuCount = loopCount + clientCount + (hasSpareCpus ? replicaCount : 0);
-        return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) dedicatedCpuCount : 0, hasSpareCpus);
+        boolean hasMatcherThreads = pins && loopCount + clientCount + replicaCount + 2 * sharedCpuCount <= cpuCount;
+        long dedicatedCpuCount = loopCount + clientCount + (hasMatcherThreads ? replicaCount : 0);
+        return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) dedicatedCpuCount : 0, hasMatcherThreads);
     }
 
     /**

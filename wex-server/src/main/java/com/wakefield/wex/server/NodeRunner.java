@@ -91,7 +91,7 @@ final class NodeRunner {
         HttpServer httpServer = new HttpServer();
         NodeMonitor monitor = new NodeMonitor(httpServer, loop, nodeConfig, dataDirectory, startConfig.tls());
         startHttpServer(httpServer);
-        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasSpareCpus()
+        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
         // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
@@ -145,9 +145,7 @@ final class NodeRunner {
     }
 
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {
-        Disk disk = cpuPlan.hasSpareCpus()
-                ? new FileSystemDisk(dataDirectory, PageCache::evictFile)
-                : new FileSystemDisk(dataDirectory);
+        Disk disk = new FileSystemDisk(dataDirectory, PageCache::evictFile);
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, startConfig, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);

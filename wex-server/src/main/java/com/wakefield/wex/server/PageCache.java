@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PageCache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
+    private static final long CHUNK_LENGTH = 4 << 20;
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
     private static final @Nullable CLibrary C_LIBRARY = loadLibrary();
@@ -33,11 +34,16 @@ public final class PageCache {
      * Evicts the clean pages of the file at {@code path}, if it exists, and starts to write the dirty ones, which a
      * later call evicts. This can block on the disk.
      */
+    @SuppressWarnings("ThreadPriorityCheck") // The yield lets an event loop on the same CPU run between chunks.
     public static void evictFile(Path path) {
         if (C_LIBRARY != null) {
             int descriptor = C_LIBRARY.open(path.toString(), O_RDONLY);
             if (descriptor >= 0) {
-                C_LIBRARY.posixFadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+                long fileLength = path.toFile().length();
+                for (long offset = 0; offset < fileLength; offset += CHUNK_LENGTH) {
+                    C_LIBRARY.posixFadvise(descriptor, offset, CHUNK_LENGTH, POSIX_FADV_DONTNEED);
+                    Thread.yield();
+                }
                 C_LIBRARY.close(descriptor);
             }
         }

@@ -26,9 +26,9 @@ class CpuPlanTest {
     void shouldGiveEachReplicaAMatcherThreadOnlyIfCpusRemain() {
         CpuPlan plan = createPlan(List.of(LOOPBACK), 12);
 
-        assertThat(plan.hasSpareCpus()).isTrue();
+        assertThat(plan.hasMatcherThreads()).isTrue();
         assertThat(plan.dedicatedCpuCount()).isEqualTo(2 * 3 + 1 + 1);
-        assertThat(createPlan(List.of(LOOPBACK), 11).hasSpareCpus()).isFalse();
+        assertThat(createPlan(List.of(LOOPBACK), 11).hasMatcherThreads()).isFalse();
     }
 
     @Test

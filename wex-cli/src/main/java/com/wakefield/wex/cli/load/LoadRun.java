@@ -121,7 +121,7 @@ public final class LoadRun implements AutoCloseable {
         senders.logIn(sessions, statistics, options.output);
         senders.prepareSources(traffic);
         connectSubscribers();
-        historyEvictor = settings.cpuPlan().hasSpareCpus() ? new HistoryEvictor(options.output) : null;
+        historyEvictor = new HistoryEvictor(options.output);
         CpuAffinity affinity = senders.pinThreads();
         if (subscribers != null) {
             subscribers.pinThreads(affinity);
