@@ -171,3 +171,29 @@ As sitting 4, after the garbage collection fix. The three runs of 3219899 checke
 | 3219899 | 1,173 | 2,847 | 6,927 | 21,919 | 7,683 | 0 | 1,312 | 2.17 | 1.8 |
 | baseline | 37,439 | inf | inf | inf | inf | 16.5% | | | 0.8 |
 | 3219899 | 963 | 2,351 | 3,265 | 7,843 | 2,859 | 0 | 1,188 | 1.98 | 0.5 |
+
+## After FIX, protections and operations were added
+
+30 s surges at 1.5M/s with 2,500 subscribers, in ms. The baseline (unchecked) alternated with 0cd8c3b. c33f21f differs from that
+only in page cache eviction, and ran on another host without the baseline. All six later runs checked clean.
+
+| Commit | p50 | p99 | Worst second | Busy | The floor's p99 |
+|---|---|---|---|---|---|
+| `baseline` | 152, 93, 564 | infinite | infinite | 7.7, 6.1, 8.7 million | |
+| 0cd8c3b | 1.30, 1.12, 0.98 | 3.09, 3.21, 2.41 | 4.06, 4.23, 3.13 | none | 1.60, 1.55, 1.36 |
+| c33f21f | 1.80, 1.22, 1.17 | 6.38, 2.51, 2.97 | 9.14, 4.72, 4.90 | 5,030, 0, 0 | 1.51, 1.36, 1.43 |
+
+About a dozen exploratory surges on contended hosts were far worse. With 30-50% steal time, over 15% of the requests were busy. Steal
+time usually fell within two minutes of load, which favors whatever runs last, the floor included.
+
+- Gateways, one 30 s run each: 9 gave p99 4.7 ms and staleness 188 ms; 10 gave 3.0 and 393 ms, with catch-up at 970 ms; 8 held
+  2.0-2.4 ms in every second until the disk, full of the other runs, ended it. A quiet 12 s run with 10 gave 1.7 ms. The default stays 8.
+- 102 million messages at a steady 1.5M/s with 2 million orders and 10 gateways: from 41 s to 69 s, resident memory went from 771 to
+  774 MiB in a replica, 324 to 325 in a gateway and 580 to 581 in a publisher. The run had 6 million busy replies and an election,
+  and its check failed one promise, the feeds' catch-up. Two unchecked runs with 8 gateways collapsed too, with the history's writer
+  waiting up to 0.9 s for the disk.
+- One partition, one session, 1.5M/s: p99 0.52 ms on a quiet host without Aeron beside it; 1.23 and 0.80 ms around Aeron's 0.18 ms;
+  on a noisy host, over 1% busy beside Aeron's 25 ms.
+- The failover, overload and matcher rows of `docs/performance.md` are the only runs of those on this code. They came from a script
+  with the steps of the `benchmarks/` commands that defers the checks to the end.
+- Simulator: of seeds 1-20,000, seed 12813 failed on a fault of the monitor (`check-reviews.md`). Seeds 1-25,000 pass on 0cd8c3b.

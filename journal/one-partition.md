@@ -25,8 +25,18 @@ hypervisor in 2 MB pieces at about 4 ms per MB. While the page cache grows, sock
 
 A wrong guess was that the kernel keeps socket memory in page blocks of its own, so that touching them once would do.
 
-The cost: a consumer more than the 16 MB ring behind may read from the disk itself. In the two-partition surge, the effect was
-lost in the host's noise (p99 19.4 and 5.7 ms with eviction, 10.2 ms in the run between them without).
+The cost: a consumer more than the 16 MB ring behind, and every snapshot, may read from the disk itself. In the two-partition surge:
+
+| | p99, ms | Feed staleness p99, ms | Idle CPUs |
+|---|---|---|---|
+| Evicting whole files | 4.5, 2.6 | 140, 127 | 4.8, 5.1 |
+| No eviction, on memory that earlier runs had touched | 2.3, 2.5 | 115, 115 | 5.3, 5.4 |
+| No eviction, on untouched memory (0cd8c3b) | 3.1, 3.2, 2.4 | 346, 276, 290 | 3.2-3.4 |
+| Evicting in 4 MB chunks, on untouched memory (the default) | 6.4, 2.5, 3.0 | 146, 127, 119 | 4.0-4.9 |
+
+The first two rows alternated, and led to turning eviction off on full hosts. That was wrong: the comparison had reused warm memory.
+At a steady 1.5M/s with 2 million orders, the one disk saturates after about 33 s with eviction and 50 s without. Filling segments
+with zeros doubles the journal's writes; `fallocate` instead is untried.
 
 ## JVM options
 
