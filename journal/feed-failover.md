@@ -22,6 +22,35 @@ publishers or a tier without relays. Nine runs (127 faults, 40,000/s, two tiers,
 One run at 150,000/s with 1,500 subscribers, stalling ones included, froze an edge relay, a first-tier relay, a publisher and two replicas
 for 2.5 s each and then killed an edge relay. It checked clean, with a catch-up time of 947 ms.
 
+## The 1.3 s catch-up on separate machines
+
+The fault run of [large-clusters.md](large-clusters.md) had 40 violations, which I first attributed to a tier 2 relay that failed 4 s
+after the edge relay. The run's logs refute that:
+
+- The three named subscribers' next relays were 19, 22 and 26. The relays that lost their parent were 4, 11, 18 and 25, and they
+  were unready for 62 ms.
+- The lost relay's healthy subscribers had a staleness p99.9 of 1,464 ms, which takes about 400 of the 2,903, and a maximum of 1,725 ms.
+  A failover shows as 460 to 720 ms, so they lost exactly one more second. The attempt timeout would have added 1.2 s.
+
+One second is TCP's first retransmission of a SYN, and 4,839 subscribers connected from one VM within 300 ms. The run has no packet
+counters, so the loss is inferred. For a stalled subscriber the terms are then a reset (one round trip), a random delay of up to 200 ms,
+1,000 ms for the SYN, and the handshake and subscription. `CatchUpTest` reproduces it, with round trips of 8 ms (simulated ms):
+
+| A stalled subscriber resumes, and | Before | After |
+|---|---|---|
+| nothing has failed | 163 | 162 |
+| its relay resets the connection | 117 | 114 |
+| its relay is silent | 470 | 203 |
+| its relay is silent and the next one's parent fails, worst of 11 fault times | 792 | 511 |
+| its relay resets, and SYNs to the next are lost for a second | **1,215** | 246 |
+| its relay and the next one are silent | **1,715** | 325 |
+
+Two changes. An attempt whose TCP handshake has not finished after 133 ms is replaced, up to four times per outage; alone, that is the
+fifth row. A subscriber that resumes pings its relay, and waits 133 ms instead of 400; alone, that is the third row.
+
+Not built: a shorter timeout for the whole attempt, because an overloaded relay would never finish a handshake; and parallel attempts,
+which need a socket each. So a next relay that is frozen, whose kernel still connects, costs 1.2 s.
+
 ## Not fixed
 
 **All publishers of a partition restart.** They must replay from their checkpoint, and can start only when a replica serves. A local

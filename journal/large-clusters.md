@@ -87,4 +87,4 @@ matcher's speed was added in between, but I did not measure it alone.
 The fault run failed the check with 40 `FEED_CATCH_UP` violations, and I neither fixed nor repeated it. The three subscribers that
 the checker named belonged to the lost edge relay and were stalled when it failed. They resumed at about the time that the tier 2
 relay failed. A subscriber waits 400 ms after it resumes before it takes its relay for silent, and I believe that their next relay
-then had no upstream.
+then had no upstream. That was wrong; [feed-failover.md](feed-failover.md) has the cause and the fix.

@@ -37,17 +37,17 @@
     <field name="reason" id="2" type="SubscribeRejectReason"/>
   </sbe:message>
 
-  <sbe:message name="BookUpdate" id="105" description="The payload is an image or a difference; see BookCodec.java.">
+  <sbe:message name="BookUpdate" id="105" description="The payload is an image; see BookCodec.java.">
     <field name="symbol" id="1" type="int64"/>
     <field name="changedSinceNs" id="2" type="int64" description="The oldest event in this update; 0 if unknown."/>
     <field name="stale" id="3" type="BooleanType" description="The symbol's upstream is lost."/>
   </sbe:message>
 
-  <sbe:message name="FeedPing" id="106" description="From the server. The subscriber answers with FeedPong.">
+  <sbe:message name="FeedPing" id="106" description="From either end. The other answers with FeedPong.">
     <field name="position" id="1" type="int64"/>
   </sbe:message>
 
-  <sbe:message name="FeedPong" id="107" description="Returns credit for the updates before a FeedPing.">
+  <sbe:message name="FeedPong" id="107" description="From a client, it returns credit for earlier updates.">
     <field name="position" id="1" type="int64" description="Copied from the FeedPing."/>
   </sbe:message>
 

@@ -16,7 +16,9 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
+import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
@@ -256,6 +258,10 @@ final class BinaryFeedServer implements Acceptor {
             switch (frame.getType()) {
                 case FeedPongDecoder.TEMPLATE_ID ->
                     target.onPong(frame.decode(pongDecoder).position());
+                case FeedPingDecoder.TEMPLATE_ID ->
+                    connection
+                            .append(new FeedPongEncoder())
+                            .position(frame.decode(new FeedPingDecoder()).position());
                 case SubscribeBookDecoder.TEMPLATE_ID -> {
                     SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
                     target.subscribe(request.symbol(), request.minSequence());

@@ -147,12 +147,12 @@ class FeedFailoverTest {
     void shouldFailOverSoonAfterResumingOnAFrozenRelay() {
         startFeed(1);
         VerifyingSubscriber subscriber = subscribers.get(0);
-        subscriber.process.execute(() -> subscriber.client.setReadEnabled(false));
+        subscriber.setReadEnabled(false);
         feed.tradeFor(2_000);
         assertThat(subscriber.staleCount).isZero();
 
         feed.getProcess("relay-2-0").pause();
-        subscriber.process.execute(() -> subscriber.client.setReadEnabled(true));
+        subscriber.setReadEnabled(true);
         feed.runFor(500);
 
         assertThat(subscriber.isCurrent()).isTrue();

@@ -42,6 +42,10 @@ final class VerifyingSubscriber implements FeedListener {
         process.execute(() -> client.subscribe(symbol));
     }
 
+    void setReadEnabled(boolean enabled) {
+        process.execute(() -> client.setReadEnabled(enabled));
+    }
+
     boolean isCurrent() {
         return sequences.keySet().stream()
                 .map(client::findBook)

@@ -97,6 +97,11 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     }
 
     @Override
+    public boolean isConnecting() {
+        return !established && failure == null;
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             closed = true;

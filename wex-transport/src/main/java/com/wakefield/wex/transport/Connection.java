@@ -151,6 +151,11 @@ public final class Connection {
         return state == State.OPEN;
     }
 
+    /** See {@link Socket#isConnecting}. */
+    public boolean isConnecting() {
+        return socket.isConnecting();
+    }
+
     public boolean isClosed() {
         return state == State.CLOSED;
     }

@@ -23,5 +23,10 @@ public interface Socket {
     /** Returns the number of bytes written, which is 0 if the send buffer is full. */
     int write(ByteBuffer source) throws IOException;
 
+    /** Returns whether the TCP handshake of an outgoing connection is still in progress. */
+    default boolean isConnecting() {
+        return false;
+    }
+
     void close();
 }

@@ -6,7 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * When a {@link FeedClient} looks for another server.
  *
- * @param silenceTimeoutNs books become stale after this long without input; a server is silent for 300 ms at most
+ * @param silenceTimeoutNs books become stale after this long without input; a server is silent for 300 ms at most. It
+ *     should be over three times the round-trip time.
  * @param probeIntervalNs the longest delay between connection attempts while the current server is not ready
  */
 public record FailoverOptions(long silenceTimeoutNs, long probeIntervalNs) {
@@ -21,5 +22,10 @@ public record FailoverOptions(long silenceTimeoutNs, long probeIntervalNs) {
             throw new IllegalArgumentException("silenceTimeoutNs " + silenceTimeoutNs + " and probeIntervalNs "
                     + probeIntervalNs + " must be positive");
         }
+    }
+
+    /** Returns the time that a server has for an answer that takes one round trip. */
+    long getResponseTimeoutNs() {
+        return silenceTimeoutNs / 3;
     }
 }

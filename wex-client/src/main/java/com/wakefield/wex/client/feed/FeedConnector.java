@@ -7,6 +7,8 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
+import com.wakefield.wex.protocol.codec.FeedPingEncoder;
+import com.wakefield.wex.protocol.codec.FeedPongDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusDecoder;
 import com.wakefield.wex.transport.Connection;
@@ -28,18 +30,6 @@ public final class FeedConnector implements AutoCloseable {
     /** One read can take a whole credit window, so that a busy relay's long iterations do not throttle its upstream. */
     private static final ConnectionOptions CONNECTION_OPTIONS =
             new ConnectionOptions(1 << 20, 4 << 20, SECONDS.toNanos(5), SECONDS.toNanos(60));
-
-    /** Attempts are delayed by a random time up to a bound, which doubles from this value after each failure. */
-    private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(50);
-
-    private static final long MAX_BACKOFF_NS = SECONDS.toNanos(2);
-
-    // All clients of a dead server notice at the same instant, so their first attempts are spread more widely.
-    private static final long MIN_DISCONNECTED_BACKOFF_NS = MILLISECONDS.toNanos(200);
-    private static final long MAX_DISCONNECTED_BACKOFF_NS = MILLISECONDS.toNanos(400);
-
-    /** In units of the silence timeout. */
-    private static final int ATTEMPT_TIMEOUT_FACTOR = 3;
 
     private static final long HEARTBEAT_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long MIN_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
@@ -78,14 +68,15 @@ public final class FeedConnector implements AutoCloseable {
     private final FailoverOptions failover;
     private final Handler handler;
 
+    private final AttemptSchedule schedule;
     private final Timer attemptTimer;
+    private final Timer fastRetryTimer;
     private final Timer silenceTimer;
     private List<Endpoint> servers;
     private @Nullable Link active;
     private @Nullable Link candidate;
     private int nextServerIndex;
     private int overdueCheckCount;
-    private long backoffNs = MIN_BACKOFF_NS;
     private boolean readEnabled = true;
     private boolean ready;
     private boolean closed;
@@ -104,7 +95,9 @@ public final class FeedConnector implements AutoCloseable {
         this.tradingDay = tradingDay;
         this.failover = failover;
         this.handler = handler;
+        this.schedule = new AttemptSchedule(failover);
         this.attemptTimer = loop.createTimer(this::startOrAbortAttempt);
+        this.fastRetryTimer = loop.createTimer(this::retryUnlessConnected);
         this.silenceTimer = loop.createTimer(this::checkSilence);
         attemptTimer.schedule(0);
     }
@@ -142,8 +135,12 @@ public final class FeedConnector implements AutoCloseable {
     }
 
     void setReadEnabled(boolean enabled) {
+        boolean resumes = enabled && !readEnabled;
         readEnabled = enabled;
         if (active != null) {
+            if (resumes) {
+                active.sendPing();
+            }
             active.connection.setReadEnabled(enabled);
             checkSilence();
         }
@@ -167,7 +164,7 @@ public final class FeedConnector implements AutoCloseable {
         }
 
         // A silent server may have lost power and restarted, so it gets its turn once another attempt has failed.
-        boolean retriesActiveServer = active != null && active.silent && backoffNs > MIN_BACKOFF_NS;
+        boolean retriesActiveServer = active != null && active.silent && schedule.hasFailure();
         if (active != null
                 && !retriesActiveServer
                 && servers.get(nextServerIndex).equals(active.server)) {
@@ -175,13 +172,24 @@ public final class FeedConnector implements AutoCloseable {
         }
         candidate = new Link(servers.get(nextServerIndex));
         nextServerIndex = (nextServerIndex + 1) % servers.size();
-        attemptTimer.schedule(Math.max(
-                ATTEMPT_TIMEOUT_FACTOR * failover.silenceTimeoutNs(), Math.min(backoffNs, failover.probeIntervalNs())));
+        attemptTimer.schedule(schedule.getTimeoutNs());
+        fastRetryTimer.schedule(failover.getResponseTimeoutNs());
+    }
+
+    private void retryUnlessConnected() {
+        if (!ready && candidate != null && candidate.connection.isConnecting() && schedule.tryConsumeFastRetry()) {
+            closeCandidate();
+            startOrAbortAttempt();
+        }
     }
 
     private void stopAttempts() {
         attemptTimer.cancel();
-        backoffNs = MIN_BACKOFF_NS;
+        schedule.onOutageEnd();
+        closeCandidate();
+    }
+
+    private void closeCandidate() {
         if (candidate != null) {
             candidate.connection.close();
             candidate = null;
@@ -192,7 +200,8 @@ public final class FeedConnector implements AutoCloseable {
         if (active == null || !readEnabled) {
             return;
         }
-        long remainingNs = active.connection.getLastFrameNs() + failover.silenceTimeoutNs() - loop.getNowNs();
+        long timeoutNs = active.awaitsPong ? failover.getResponseTimeoutNs() : failover.silenceTimeoutNs();
+        long remainingNs = active.connection.getLastFrameNs() + timeoutNs - loop.getNowNs();
         overdueCheckCount = remainingNs > 0 ? 0 : overdueCheckCount + 1;
         boolean silent = overdueCheckCount > SILENCE_CONFIRMATION_COUNT;
         silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : Math.max(remainingNs, MIN_CHECK_INTERVAL_NS));
@@ -216,8 +225,7 @@ public final class FeedConnector implements AutoCloseable {
         if (ready) {
             stopAttempts();
         } else if (candidate == null) {
-            attemptTimer.schedule(
-                    loop.getRandom().nextLong(Math.min(getMaxAttemptDelayNs(), failover.probeIntervalNs())));
+            attemptTimer.schedule(loop.getRandom().nextLong(getMaxAttemptDelayNs()));
         }
         if (ready != wasReady) {
             handler.onReadyChange(ready);
@@ -225,10 +233,9 @@ public final class FeedConnector implements AutoCloseable {
     }
 
     private long getMaxAttemptDelayNs() {
-        if (active == null) {
-            return Math.max(MIN_DISCONNECTED_BACKOFF_NS, Math.min(backoffNs, MAX_DISCONNECTED_BACKOFF_NS));
-        }
-        return active.silent || active.hasLocalOutage ? backoffNs : Long.MAX_VALUE;
+        boolean shouldMove = active == null || active.silent || active.hasLocalOutage;
+        return Math.min(
+                failover.probeIntervalNs(), shouldMove ? schedule.getMaxDelayNs(active == null) : Long.MAX_VALUE);
     }
 
     /** One connection: first the candidate, then possibly the active one. */
@@ -240,6 +247,7 @@ public final class FeedConnector implements AutoCloseable {
         private boolean serverReady;
         private boolean hasLocalOutage;
         private boolean silent;
+        private boolean awaitsPong;
 
         Link(Endpoint server) {
             this.server = server;
@@ -261,6 +269,8 @@ public final class FeedConnector implements AutoCloseable {
                         .position(frame.decode(pingDecoder).position());
                 // The server infers the read rate from the timing of pongs, so they must not be batched.
                 connection.flush();
+            } else if (frame.getType() == FeedPongDecoder.TEMPLATE_ID) {
+                awaitsPong = false;
             } else {
                 handler.onFrame(connection, frame);
             }
@@ -273,12 +283,20 @@ public final class FeedConnector implements AutoCloseable {
                 handler.onInterrupt();
             } else if (this == candidate) {
                 candidate = null;
-                backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
+                schedule.onFailure();
             } else {
                 return;
             }
             onStateChange();
             handler.onConnectionError(server, reason, message);
+        }
+
+        /** The server may have failed while reading was paused. A ping shows that sooner than missing heartbeats. */
+        private void sendPing() {
+            if (!awaitsPong) {
+                awaitsPong = true;
+                connection.append(new FeedPingEncoder()).position(0);
+            }
         }
 
         private void onStatus(Frame frame) {

@@ -100,6 +100,11 @@ final class NioSocket implements Socket {
     }
 
     @Override
+    public boolean isConnecting() {
+        return key != null && ((SocketChannel) key.channel()).isConnectionPending();
+    }
+
+    @Override
     public void close() {
         if (pacedTasks == null) {
             closeChannel();

@@ -71,6 +71,11 @@ final class ThrottledSocket implements Socket {
     }
 
     @Override
+    public boolean isConnecting() {
+        return socket.isConnecting();
+    }
+
+    @Override
     public void close() {
         readTimer.cancel();
         socket.close();
