@@ -1,11 +1,11 @@
 package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.transport.BaseLatency;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.SlotQueue;
 import com.wakefield.wex.transport.StageLatencies;
@@ -24,19 +24,15 @@ final class InputWindow {
     static final int MAX_INPUT_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
     private static final long QUEUEING_ALLOWANCE_NS = MILLISECONDS.toNanos(2);
-    private static final long LATENCY_PERIOD_NS = SECONDS.toNanos(2);
-    private static final long MAX_BASE_LATENCY_NS = MILLISECONDS.toNanos(250);
     private static final int MIN_WINDOW_SIZE = 256;
 
     private final SlotQueue inputs = new SlotQueue(BitUtil.align(MAX_INPUT_LENGTH, Long.BYTES), MIN_WINDOW_SIZE, 1);
     private final Frame frame = new Frame();
     private final StageLatencies latencies;
+    private final BaseLatency baseLatency = new BaseLatency();
     private int windowSize = MIN_WINDOW_SIZE;
     private long timedSequence;
     private long timedSendNs;
-    private long minLatencyNs;
-    private long previousMinLatencyNs;
-    private long periodEndNs;
 
     InputWindow(StageLatencies latencies) {
         this.latencies = latencies;
@@ -66,15 +62,15 @@ final class InputWindow {
         }
         if (linkSequence >= inputs.getHeadSequence()) {
             if (timedSequence >= inputs.getHeadSequence() && timedSequence <= linkSequence) {
-                recordLatency(nowNs - timedSendNs, nowNs);
+                latencies.record(Stage.PARTITION, nowNs - timedSendNs);
+                baseLatency.addSample(nowNs - timedSendNs, nowNs);
             }
             inputs.removeSlots((int) (linkSequence + 1 - inputs.getHeadSequence()));
         }
     }
 
     void setCredit(int creditPerMs) {
-        long baseLatencyNs = Math.min(MAX_BASE_LATENCY_NS, Math.min(minLatencyNs, previousMinLatencyNs));
-        long size = creditPerMs * (QUEUEING_ALLOWANCE_NS + baseLatencyNs) / MILLISECONDS.toNanos(1);
+        long size = creditPerMs * (QUEUEING_ALLOWANCE_NS + baseLatency.getNs()) / MILLISECONDS.toNanos(1);
         windowSize = (int) Math.max(MIN_WINDOW_SIZE, size);
     }
 
@@ -83,15 +79,5 @@ final class InputWindow {
             frame.wrap(inputs.getBuffer(), inputs.getOffset(sequence));
             connection.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
         }
-    }
-
-    private void recordLatency(long latencyNs, long nowNs) {
-        latencies.record(Stage.PARTITION, latencyNs);
-        if (nowNs >= periodEndNs) {
-            periodEndNs = nowNs + LATENCY_PERIOD_NS;
-            previousMinLatencyNs = minLatencyNs == 0 ? latencyNs : minLatencyNs;
-            minLatencyNs = latencyNs;
-        }
-        minLatencyNs = Math.min(minLatencyNs, latencyNs);
     }
 }

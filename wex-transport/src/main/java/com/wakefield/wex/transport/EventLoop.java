@@ -38,6 +38,7 @@ public final class EventLoop implements AutoCloseable {
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
+    private long previousWorkStartNs = Long.MAX_VALUE;
 
     public EventLoop(Platform platform) {
         this.platform = platform;
@@ -49,6 +50,11 @@ public final class EventLoop implements AutoCloseable {
     /** Returns the monotonic time as of the last socket read or the start of the current step of the loop. */
     public long getNowNs() {
         return nowNs;
+    }
+
+    /** Returns since when the input of this iteration may have waited: it arrived during the previous one's work. */
+    public long getEarliestArrivalNs() {
+        return Math.min(previousWorkStartNs, workStartNs);
     }
 
     public Clock getClock() {
@@ -197,6 +203,7 @@ public final class EventLoop implements AutoCloseable {
     }
 
     private void finishIteration(boolean hadWork) {
+        previousWorkStartNs = hadWork ? workStartNs : Long.MAX_VALUE;
         if (!unflushedConnections.isEmpty()) {
             long flushStartNs = refreshTime();
             Connection.flushAll(unflushedConnections);
