@@ -12,13 +12,18 @@
   <description>Journal, snapshots and the replica protocol, over a state machine interface.</description>
 
   <properties>
-    <allowed.artifacts>*:wex-protocol,*:wex-transport</allowed.artifacts>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config</allowed.artifacts>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-config</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -22,7 +22,6 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Socket;
-import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,8 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.day = new FixState.Day(
                 config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
         this.tlsContext = config.tls().createServerContext(Service.FIX);
-        this.replica = new Replica<>(loop, disk, createOptions(node, logSizes), FixState::new, new Listener());
+        ReplicaOptions options = ReplicaOptions.forNode(config, node, logSizes, PAUSE_TOLERANCE_NS);
+        this.replica = new Replica<>(loop, disk, options, FixState::new, new Listener());
         this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
         this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
         loop.addAgent(this::doWork);
@@ -93,22 +93,6 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         sink.addGauge("fix_proxied_connections", "FIX connections passed on to the primary.", port.getProxyCount());
         sink.addGauge("fix_state_bytes", "Memory of the orders and ClOrdIDs.", (double)
                 replica.getStateMachine().getNativeMemoryBytes());
-    }
-
-    private ReplicaOptions createOptions(NodeConfig node, LogSizes logSizes) {
-        List<NodeConfig> nodes = config.getFixGateways(day.shard());
-        return new ReplicaOptions(
-                "fix-shard-" + day.shard(),
-                nodes.stream()
-                        .map(peer -> peer.getEndpoint(Service.REPLICATION))
-                        .toList(),
-                nodes.stream().map(NodeConfig::name).toList().indexOf(node.name()),
-                nodes.stream().map(NodeConfig::generation).toList(),
-                config.clusterSecret(),
-                config.settings().syncBeforeAck(),
-                config.settings().snapshotIntervalBytes(),
-                logSizes,
-                PAUSE_TOLERANCE_NS);
     }
 
     private int doWork(long nowNs) {

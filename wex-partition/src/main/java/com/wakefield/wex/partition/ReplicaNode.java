@@ -18,7 +18,6 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
         this.replica = new Replica<>(
                 loop,
                 disk,
-                createOptions(config, node, logSizes),
+                ReplicaOptions.forNode(config, node, logSizes, 0),
                 () -> new PartitionState(matcherExecutor),
                 new Listener());
         this.sequencer = new Sequencer(replica, config, partition);
@@ -79,22 +78,6 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     @Override
     public void onConfigChange(ClusterConfig newConfig) {
         commandService.onConfigChange(newConfig);
-    }
-
-    private static ReplicaOptions createOptions(ClusterConfig config, NodeConfig node, LogSizes logSizes) {
-        List<NodeConfig> replicas = config.getReplicas(node.partition());
-        return new ReplicaOptions(
-                "partition-" + node.partition(),
-                replicas.stream()
-                        .map(replica -> replica.getEndpoint(Service.REPLICATION))
-                        .toList(),
-                replicas.stream().map(NodeConfig::name).toList().indexOf(node.name()),
-                replicas.stream().map(NodeConfig::generation).toList(),
-                config.clusterSecret(),
-                config.settings().syncBeforeAck(),
-                config.settings().snapshotIntervalBytes(),
-                logSizes,
-                0);
     }
 
     private int doWork(long nowNs) {

@@ -1,5 +1,9 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
@@ -37,6 +41,26 @@ public record ReplicaOptions(
             throw new IllegalArgumentException(setName + " has " + endpoints.size() + " replicas, expected 3");
         }
         Objects.checkIndex(index, REPLICA_COUNT);
+    }
+
+    /** Returns the options of {@code node}, which is a partition's replica or a FIX gateway. */
+    public static ReplicaOptions forNode(
+            ClusterConfig config, NodeConfig node, LogSizes logSizes, long pauseToleranceNs) {
+        boolean isFixGateway = node.kind() == NodeKind.FIX_GATEWAY;
+        List<NodeConfig> replicas =
+                isFixGateway ? config.getFixGateways(config.getFixShard(node)) : config.getReplicas(node.partition());
+        return new ReplicaOptions(
+                isFixGateway ? "fix-shard-" + config.getFixShard(node) : "partition-" + node.partition(),
+                replicas.stream()
+                        .map(replica -> replica.getEndpoint(Service.REPLICATION))
+                        .toList(),
+                replicas.stream().map(NodeConfig::name).toList().indexOf(node.name()),
+                replicas.stream().map(NodeConfig::generation).toList(),
+                config.clusterSecret(),
+                config.settings().syncBeforeAck(),
+                config.settings().snapshotIntervalBytes(),
+                logSizes,
+                pauseToleranceNs);
     }
 
     /** A set that tolerates long pauses needs fewer heartbeats, which are most of an idle replica's CPU time. */
