@@ -22,7 +22,8 @@ final class Browser implements AutoCloseable {
 
     private final ChromeDriver driver;
 
-    Browser(Path profileDirectory) {
+    /** Selenium's own choice for {@code driverPort} could be a port of another test. */
+    Browser(Path profileDirectory, int driverPort) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(Programs.findOrSkip("chromium").toFile())
                 .addArguments("--headless", "--disable-gpu", "--window-size=1440,1000", "--no-first-run")
@@ -33,6 +34,7 @@ final class Browser implements AutoCloseable {
         }
         ChromeDriverService service = new ChromeDriverService.Builder()
                 .usingDriverExecutable(Programs.findOrSkip("chromedriver").toFile())
+                .usingPort(driverPort)
                 .build();
         driver = new ChromeDriver(service, options);
     }

@@ -38,13 +38,10 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldRefuseWhatConflictsWithARunningCluster() throws IOException {
-        runWex(START + allocatePorts());
+        createCluster("");
         String pid =
                 findNodes(hasField("name", "replica-0-0")).get(0).get("pid").asText();
-        Path copy = Files.createDirectory(workingDirectory.resolve("copy"));
-        for (String name : new String[] {"cluster.toml", "cluster.secret", "symbols.csv", "credentials.csv"}) {
-            Files.copy(workingDirectory.resolve("D").resolve(name), copy.resolve(name));
-        }
+        copyClusterDirectory("copy");
 
         runWex(START);
         startWex("cluster start --dir D --partitions 2").expectFailure("--partitions 2 contradicts", "which has 1");
@@ -57,7 +54,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldShowAPausedNodeAsDownAndStillStopIt() throws IOException, InterruptedException {
-        runWex(START + allocatePorts());
+        createCluster("");
         String pid =
                 findNodes(hasField("name", "replica-0-2")).get(0).get("pid").asText();
 
@@ -71,7 +68,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldNameTheNodeThatCannotStartAndLeaveNothingRunning() throws IOException {
-        runWex(START + allocatePorts());
+        createCluster("");
         JsonNode gateway = findNodes(hasField("kind", "gateway")).get(0);
         Endpoint endpoint = Endpoint.parse(gateway.at("/endpoints/order").asText());
         runWex("cluster stop --dir D");
@@ -102,13 +99,14 @@ class ClusterCommandsIT extends SystemTestBase {
 
     @Test
     void shouldRunTheNodesOfAHostForAsLongAsTheirParentLives() {
-        runWex(START + allocatePorts());
+        createCluster("");
         runWex("cluster stop --dir D");
 
         WexProcess host = startWex("node --dir D --host 127.0.0.1 --data-root elsewhere");
-        host.waitWhileRunning(() -> findNodes(hasField("ready", true)).size() == 4);
-        assertThat(findNodes(node -> node.get("data_dir").asText().contains("/elsewhere/")))
-                .hasSize(4);
+        host.waitWhileRunning(() -> findNodes(hasField("ready", true)
+                                .and(node -> node.get("data_dir").asText().contains("/elsewhere/")))
+                        .size()
+                == 4);
 
         killNodes(findNodes(hasField("kind", "gateway")));
         host.waitWhileRunning(() -> host.readErrors().contains("node gateway-0 exited with status 137"));

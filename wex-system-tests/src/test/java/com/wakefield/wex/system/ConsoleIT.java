@@ -18,7 +18,7 @@ class ConsoleIT extends SystemTestBase {
 
     @Test
     void shouldShowTheKeptDemoClusterThroughAFailoverAndTheLossOfItsServer() throws IOException {
-        try (Browser browser = new Browser(workingDirectory.resolve("profile"))) {
+        try (Browser browser = new Browser(workingDirectory.resolve("profile"), reservePorts())) {
             WexProcess demo = startWex(DEMO + allocatePorts());
             demo.waitForExit();
             Files.createSymbolicLink(workingDirectory.resolve("D"), Path.of(findInOutput(demo, "stop --dir (.+)")));
@@ -57,11 +57,11 @@ class ConsoleIT extends SystemTestBase {
     }
 
     private void expectFailover(Browser browser) {
-        List<JsonNode> primary = findNodes(hasField("kind", "replica").and(hasField("role", "primary")));
+        JsonNode primary = waitForPrimary();
 
-        killNodes(primary);
+        killNodes(List.of(primary));
 
-        browser.waitForText("#partition-0 .down", primary.get(0).get("name").asText());
+        browser.waitForText("#partition-0 .down", primary.get("name").asText());
         browser.waitForText("#partition-0", "2 of 3 copies");
         browser.waitForText("#partition-0 .primary", "replica-0-");
         browser.waitForText("#changes", "is primary in epoch");

@@ -23,8 +23,7 @@ class LoadIT extends SystemTestBase {
                         .mapToObj(orderId -> orderId * 50_000 + ",2,enter," + orderId + ",,ACME,sell,1,10,ioc\n")
                         .collect(joining()));
         createCluster("--symbols buyer/symbols.csv");
-        WexProcess seller = startWex("load --dir D --workload seller --output seller-run --no-warm-up");
-        seller.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("seller-run/run.json")));
+        WexProcess seller = startLoad("seller-run", "--dir D --workload seller");
 
         runWex("load --dir D --workload buyer --output buyer-run --no-warm-up");
 

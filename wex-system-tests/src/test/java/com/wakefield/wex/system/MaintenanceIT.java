@@ -3,11 +3,7 @@ package com.wakefield.wex.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.File;
-import java.nio.file.Files;
 import java.util.List;
-import java.util.function.Predicate;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,21 +17,20 @@ class MaintenanceIT extends SystemTestBase {
 
     @Test
     void shouldLoseNothingThroughAHandoverADrainAndARollingRestartUnderLoad() {
-        List<String> pids = findValues(node -> true, "pid");
-        List<String> primary = findValues(hasField("role", "primary"), "name");
+        List<Long> pids = findPids();
+        String primary = waitForPrimary().get("name").asText();
         WexProcess load = startLoad();
 
         runWex("admin handover --dir D --partition 0");
-        List<String> newPrimary = findValues(hasField("role", "primary"), "name");
-        assertThat(newPrimary).hasSize(1).isNotEqualTo(primary);
+        String newPrimary = waitForPrimary().get("name").asText();
+        assertThat(newPrimary).isNotEqualTo(primary);
         runWex("admin drain --dir D gateway-0 relay-1-0");
         startWex("admin drain --dir D gateway-1").expectFailure("no other node is ready to take over");
-        runWex("admin restart --dir D gateway-0 relay-1-0 " + newPrimary.get(0));
+        runWex("admin restart --dir D gateway-0 relay-1-0 " + newPrimary);
 
         assertCleanHistory(load);
-        assertThat(findValues(hasField("ready", true), "pid"))
-                .hasSize(CLUSTER_SIZE)
-                .filteredOn(pid -> !pids.contains(pid))
+        assertThat(waitForNodes(CLUSTER_SIZE, hasField("ready", true)))
+                .filteredOn(node -> !pids.contains(node.get("pid").asLong()))
                 .hasSize(3);
     }
 
@@ -45,9 +40,7 @@ class MaintenanceIT extends SystemTestBase {
         startWex("admin replace --dir D replica-0-0 --new-host 127.0.0.2").expectFailure("stop replica-0-0 first");
 
         for (int index = 0; index < 3; index++) {
-            List<JsonNode> replica = findNodes(hasField("name", "replica-0-" + index));
-            killNodes(replica);
-            IoUtil.delete(new File(replica.get(0).get("data_dir").asText()), false);
+            destroyNode(findNodes(hasField("name", "replica-0-" + index)).get(0));
             runWex("admin replace --dir D replica-0-" + index + " --new-host 127.0.0." + (2 + index));
         }
         assertCleanHistory(load);
@@ -65,16 +58,16 @@ class MaintenanceIT extends SystemTestBase {
         runWex("cluster stop --dir D");
         WexProcess supervisor = startWex("node --dir D --host 127.0.0.1");
         supervisor.waitWhileRunning(() -> findNodes(hasField("ready", true)).size() == CLUSTER_SIZE);
-        List<String> pids = findValues(node -> true, "pid");
+        List<Long> pids = findPids();
 
         runWex("admin restart --dir D --parallel");
 
-        assertThat(findValues(node -> true, "pid"))
+        assertThat(findPids())
                 .doesNotContainAnyElementsOf(pids)
                 .hasSameElementsAs(supervisor
                         .getHandle()
                         .children()
-                        .map(child -> Long.toString(child.pid()))
+                        .map(ProcessHandle::pid)
                         .toList());
         killNodes(findNodes(hasField("name", "replica-0-0")));
         startWex("admin restart --dir D --timeout 1 replica-0-1")
@@ -82,18 +75,11 @@ class MaintenanceIT extends SystemTestBase {
     }
 
     private WexProcess startLoad() {
-        WexProcess load = startWex(
-                "load --dir D --output O --profile steady --rate 2000 --seconds 15 --subscribers 10 --no-warm-up");
-        load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
-        return load;
+        return startLoad("O", "--dir D --profile steady --rate 2000 --seconds 15 --subscribers 10");
     }
 
     private void assertCleanHistory(WexProcess load) {
         load.expectSuccess();
         assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
-    }
-
-    private List<String> findValues(Predicate<JsonNode> filter, String key) {
-        return findNodes(filter).stream().map(node -> node.get(key).asText()).toList();
     }
 }

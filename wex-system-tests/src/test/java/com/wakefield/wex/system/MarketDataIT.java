@@ -7,7 +7,6 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.checker.reference.ReferenceLevel;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
@@ -40,7 +39,7 @@ class MarketDataIT extends SystemTestBase {
     @BeforeEach
     void startCluster() {
         createCluster("--publishers 2 --relays 1,1 --sessions 4");
-        cluster = ClusterDirectory.load(workingDirectory.resolve("D"));
+        cluster = loadClusterConfig();
     }
 
     @Test
@@ -77,7 +76,7 @@ class MarketDataIT extends SystemTestBase {
             killNodes(findNodes(hasField("name", publisher.name())));
             fromStart.logIn(standby);
             fromSnapshot.logIn(standby);
-            killNodes(findNodes(hasField("role", "primary")));
+            killNodes(List.of(waitForPrimary()));
             load.expectSuccess();
 
             Set<Long> expectedMatchIds = new HashSet<>();
@@ -104,8 +103,8 @@ class MarketDataIT extends SystemTestBase {
                 matchIds.add(report.matchId());
             }
         });
-        Path dataDirectory = workingDirectory.resolve(
-                findNodes(hasField("role", "primary")).get(0).get("data_dir").asText());
+        Path dataDirectory =
+                workingDirectory.resolve(waitForPrimary().get("data_dir").asText());
         try (JournalReader journal = new JournalReader(new FileSystemDisk(dataDirectory), LogSizes.DEFAULTS)) {
             for (LogRecord entry = journal.readEntry(); entry != null; entry = journal.readEntry()) {
                 entry.forEachInput(new Frame(), reference);

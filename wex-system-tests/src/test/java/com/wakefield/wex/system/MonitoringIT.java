@@ -50,14 +50,13 @@ class MonitoringIT extends SystemTestBase {
                         .orElseThrow())
                 .followRedirects(HttpClient.Redirect.NORMAL)
                 .build();
-        List<JsonNode> nodes = findNodes(node -> true);
+        List<JsonNode> nodes = waitForNodes(loadClusterConfig().nodes().size(), hasField("ready", true));
         String replica = nodes.get(0).at("/endpoints/http").asText();
         String relay = findNodes(hasField("kind", "relay"))
                 .get(0)
                 .at("/endpoints/http")
                 .asText();
 
-        assertThat(nodes).allMatch(hasField("ready", true));
         assertThat(fetchPage(client, replica + "/")).contains("<title>wex console</title>");
         try (Stream<String> events = fetchLines(client, relay + "/events")) {
             assertThat(events.limit(10_000).anyMatch(event -> event.contains("\"role\":\"primary\"")))

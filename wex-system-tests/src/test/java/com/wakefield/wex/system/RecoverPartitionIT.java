@@ -6,7 +6,6 @@ import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Prices;
@@ -23,9 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,14 +49,16 @@ class RecoverPartitionIT extends SystemTestBase {
         WexProcess subscriber = startWex("book ACME --dir D --watch");
         TradingSession member = logIn();
         buy(member, 1, "9.00", 1);
-        long survivingPosition = findJournalEnd();
+        long survivingPosition = Collections.max(readJournalEnds());
         buy(member, 2, "10.00", 2);
         runWex("order enter --dir D --session 2 sell 100 ACME 10.00");
         waitForReportCount(3);
 
         truncateAllJournals(survivingPosition);
         startWex("cluster start --dir D").expectFailure("the replica set is halted");
-        String confirmation = "1:replica-0-0:" + findJournalEnd();
+        List<Long> journalEnds = readJournalEnds();
+        long longestEnd = Collections.max(journalEnds);
+        String confirmation = "1:replica-0-" + journalEnds.indexOf(longestEnd) + ":" + longestEnd;
         assertThat(runWex(RECOVER))
                 .contains("halted: the primary", "--confirm " + confirmation)
                 .containsPattern("positions " + survivingPosition + " to .* seen by gateway-0");
@@ -101,7 +102,7 @@ class RecoverPartitionIT extends SystemTestBase {
     }
 
     private TradingSession logIn() {
-        ClusterConfig config = ClusterDirectory.load(workingDirectory.resolve("D"));
+        ClusterConfig config = loadClusterConfig();
         SessionOptions options = new SessionOptions(
                 List.of(config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER)),
                 config.getAccounts(AccessProtocol.NATIVE).get(0).credentials(),
@@ -137,11 +138,13 @@ class RecoverPartitionIT extends SystemTestBase {
         });
     }
 
-    private long findJournalEnd() {
-        Matcher end =
-                Pattern.compile("journal: .* ending at position (\\d+)").matcher(runWex("journal verify --dir D"));
-        assertThat(end.find()).isTrue();
-        return Long.parseLong(end.group(1));
+    /** Returns one position for each replica. They differ while a backup lags. */
+    private List<Long> readJournalEnds() {
+        return Pattern.compile("journal: .* ending at position (\\d+)")
+                .matcher(runWex("journal verify --dir D"))
+                .results()
+                .map(end -> Long.parseLong(end.group(1)))
+                .toList();
     }
 
     /** Has the effect of a power cut to all three replicas before they have synced past {@code position}. */

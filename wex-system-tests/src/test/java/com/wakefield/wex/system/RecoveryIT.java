@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.config.TextFiles;
-import java.io.File;
-import java.nio.file.Files;
 import java.util.List;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,11 +16,10 @@ class RecoveryIT extends SystemTestBase {
 
     @Test
     void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() {
-        WexProcess load = startWex("load --dir D --output O --profile steady --rate 4000 --seconds 12 --no-warm-up");
-        load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
+        WexProcess load = startLoad("O", "--dir D --profile steady --rate 4000 --seconds 12");
 
-        killNodes(findNodes(hasField("role", "primary").or(hasField("name", "gateway-0"))));
-        List<JsonNode> remainingPids = findPids();
+        killNodes(List.of(findNodes(hasField("name", "gateway-0")).get(0), waitForPrimary()));
+        List<Long> remainingPids = findPids();
         runWex("cluster start --dir D");
         load.expectSuccess();
 
@@ -56,18 +52,11 @@ class RecoveryIT extends SystemTestBase {
         String acceptance = runWex("order enter --dir D buy 100 ACME 10.00");
 
         for (JsonNode replica : findNodes(hasField("kind", "replica"))) {
-            killNodes(List.of(replica));
-            IoUtil.delete(new File(replica.get("data_dir").asText()), false);
+            destroyNode(replica);
             runWex("cluster start --dir D");
         }
 
         assertThat(runWex("order reports --dir D")).isEqualTo(acceptance);
         assertThat(runWex("order cancel --dir D 1 ACME")).startsWith("canceled session=1 order_id=1 ");
-    }
-
-    private List<JsonNode> findPids() {
-        return findNodes(node -> node.has("pid")).stream()
-                .map(node -> node.get("pid"))
-                .toList();
     }
 }

@@ -3,7 +3,7 @@ package com.wakefield.wex.system;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.wakefield.wex.cli.cluster.LoopbackPorts;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import java.io.IOException;
@@ -11,14 +11,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,13 +29,14 @@ abstract class SystemTestBase {
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
     static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
 
-    private static final int PORTS_PER_CLUSTER = 100;
-    private static final Map<Integer, SystemTestBase> TESTS_BY_BASE_PORT = new ConcurrentHashMap<>();
-
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path workingDirectory;
 
+    @RegisterExtension
+    private final FailureDiagnostics diagnostics = new FailureDiagnostics(this::collectDiagnostics);
+
     private final List<WexProcess> processes = new CopyOnWriteArrayList<>();
+    private final List<PortBlock> portBlocks = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void stopProcesses() {
@@ -44,20 +44,19 @@ abstract class SystemTestBase {
         if (ClusterDirectory.exists(workingDirectory.resolve("D"))) {
             runWex("cluster stop --dir D");
         }
-        TESTS_BY_BASE_PORT.values().removeIf(this::equals);
+        portBlocks.forEach(PortBlock::close);
     }
 
-    /** Returns a --base-port option. A concurrent test's ports look free while its cluster is starting or stopped. */
+    /** Returns the first of 99 ports that are reserved until the test ends. */
+    int reservePorts() {
+        PortBlock block = PortBlock.reserve();
+        portBlocks.add(block);
+        return block.getBasePort();
+    }
+
+    /** Returns a --base-port option with reserved ports. */
     String allocatePorts() {
-        synchronized (TESTS_BY_BASE_PORT) {
-            int basePort = IntStream.generate(() -> LoopbackPorts.findFreeRange(PORTS_PER_CLUSTER))
-                    .filter(port -> TESTS_BY_BASE_PORT.keySet().stream()
-                            .allMatch(other -> Math.abs(port - other) >= PORTS_PER_CLUSTER))
-                    .findFirst()
-                    .orElseThrow();
-            TESTS_BY_BASE_PORT.put(basePort, this);
-            return " --base-port " + basePort;
-        }
+        return " --base-port " + reservePorts();
     }
 
     /** Creates and starts a cluster in D on free ports. {@code options} add to or replace those of the minimal one. */
@@ -79,6 +78,13 @@ abstract class SystemTestBase {
         return startWex(commandLine).expectSuccess().readOutput();
     }
 
+    /** Starts {@code wex load} with {@code options}, and returns once it sends orders. */
+    WexProcess startLoad(String outputDirectory, String options) {
+        WexProcess load = startWex("load --no-warm-up --output " + outputDirectory + " " + options);
+        load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve(outputDirectory + "/run.json")));
+        return load;
+    }
+
     /** Copies the files of D that another machine needs. */
     void copyClusterDirectory(String name) throws IOException {
         new ConfigStore(workingDirectory.resolve("D")).loadVersion().files().write(workingDirectory.resolve(name));
@@ -91,6 +97,34 @@ abstract class SystemTestBase {
                 .valueStream()
                 .filter(filter)
                 .toList();
+    }
+
+    /** Polls the status until {@code count} nodes match. One reading may miss a slow node or fall into an election. */
+    List<JsonNode> waitForNodes(int count, Predicate<JsonNode> filter) {
+        return WexProcess.waitForValue(
+                count + " matching nodes", () -> findNodes(filter), nodes -> nodes.size() == count);
+    }
+
+    /** Returns the primary of partition 0. */
+    JsonNode waitForPrimary() {
+        return waitForNodes(1, hasField("partition", 0).and(hasField("role", "primary")))
+                .get(0);
+    }
+
+    List<Long> findPids() {
+        return findNodes(node -> node.has("pid")).stream()
+                .map(node -> node.get("pid").asLong())
+                .toList();
+    }
+
+    ClusterConfig loadClusterConfig() {
+        return ClusterDirectory.load(workingDirectory.resolve("D"));
+    }
+
+    /** Kills {@code node} and deletes its data, like the loss of its machine. */
+    void destroyNode(JsonNode node) {
+        killNodes(List.of(node));
+        IoUtil.delete(workingDirectory.resolve(node.get("data_dir").asText()).toFile(), false);
     }
 
     static Predicate<JsonNode> hasField(String key, Object value) {
@@ -112,5 +146,21 @@ abstract class SystemTestBase {
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private String collectDiagnostics() throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (WexProcess process : processes) {
+            if (process.getHandle().isAlive()) {
+                text.append("--- still running: ").append(process).append('\n');
+            }
+        }
+        text.append("--- the ends of the nodes' logs\n").append(NodeLogs.mergeTails(workingDirectory));
+        if (ClusterDirectory.exists(workingDirectory.resolve("D"))) {
+            WexProcess status = startWex("cluster status --dir D");
+            status.waitForExit();
+            text.append("\n--- ").append(status.toString().replaceAll(" +(ENDPOINTS|\\w+=).*", ""));
+        }
+        return text.toString();
     }
 }

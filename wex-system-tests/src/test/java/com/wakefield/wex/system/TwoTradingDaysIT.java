@@ -4,20 +4,15 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.protocol.Prices;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
 class TwoTradingDaysIT extends SystemTestBase {
@@ -31,7 +26,7 @@ class TwoTradingDaysIT extends SystemTestBase {
     void shouldTradeCleanlyOnTwoDaysThroughAHaltAListingARestartAReplacementAndARebalance() throws IOException {
         TextFiles.write(workingDirectory.resolve("listed.csv"), SYMBOLS);
         createCluster("--gateways 2 --publishers 2 --relays 2 --sessions 10 --symbols listed.csv");
-        String firstDayDirectory = "D/days/" + loadConfig().tradingDay();
+        String firstDayDirectory = "D/days/" + loadClusterConfig().tradingDay();
         // The first day's load keeps to the symbols that were listed in the morning.
         copyClusterDirectory(loadDirectory);
 
@@ -81,9 +76,8 @@ class TwoTradingDaysIT extends SystemTestBase {
     }
 
     private void replacePrimaryMachine() {
-        JsonNode primary = findNodes(hasField("role", "primary")).get(0);
-        killNodes(List.of(primary));
-        IoUtil.delete(new File(primary.get("data_dir").asText()), false);
+        JsonNode primary = waitForPrimary();
+        destroyNode(primary);
         runUnderLoad("admin replace --dir D --new-host 127.0.0.2 "
                         + primary.get("name").asText())
                 .expectSuccess();
@@ -101,7 +95,7 @@ class TwoTradingDaysIT extends SystemTestBase {
     /** By the old weights, NEWCO would have a partition to itself. */
     private void assertRebalanced() {
         Map<String, Listing> listings =
-                loadConfig().listings().stream().collect(toMap(Listing::symbol, listing -> listing));
+                loadClusterConfig().listings().stream().collect(toMap(Listing::symbol, listing -> listing));
         assertThat(listings.get("NEWCO").weight())
                 .isLessThan(listings.get("DUNE").weight());
         assertThat(listings.get("NEWCO").referencePrice()).isEqualTo(Prices.parse("5.25"));
@@ -123,11 +117,11 @@ class TwoTradingDaysIT extends SystemTestBase {
     }
 
     private void startLoad() {
-        String output = "O-" + loadConfig().tradingDay() + "-" + loadOutputs.size();
+        String output = "O-" + loadClusterConfig().tradingDay() + "-" + loadOutputs.size();
         loadOutputs.add(output);
-        load = startWex("load --dir " + loadDirectory + " --output " + output
-                + " --profile steady --rate 2000 --seconds 15 --sessions 8 --subscribers 5 --no-warm-up");
-        load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve(output + "/run.json")));
+        load = startLoad(
+                output,
+                "--dir " + loadDirectory + " --profile steady --rate 2000 --seconds 15 --sessions 8 --subscribers 5");
     }
 
     /** Returns the day's output directories, as arguments. */
@@ -143,9 +137,5 @@ class TwoTradingDaysIT extends SystemTestBase {
                 .map(output -> parseJson(TextFiles.read(workingDirectory.resolve(output + "/summary.json"))))
                 .mapToLong(summary -> summary.get("fills").asLong())
                 .sum();
-    }
-
-    private ClusterConfig loadConfig() {
-        return ClusterDirectory.load(workingDirectory.resolve("D"));
     }
 }

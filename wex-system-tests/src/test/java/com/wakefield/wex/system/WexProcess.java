@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 
 /** One run of the wex command, with its output in files of its working directory. */
 final class WexProcess {
@@ -42,7 +43,12 @@ final class WexProcess {
     }
 
     static void waitUntil(String description, Callable<Boolean> condition) {
-        await(description).atMost(TIMEOUT).dontCatchUncaughtExceptions().until(condition);
+        waitForValue(description, condition, Boolean::booleanValue);
+    }
+
+    /** Returns the first value of {@code supplier} that meets {@code condition}. */
+    static <T> T waitForValue(String description, Callable<T> supplier, Predicate<T> condition) {
+        return await(description).atMost(TIMEOUT).dontCatchUncaughtExceptions().until(supplier, condition);
     }
 
     WexProcess expectSuccess() {

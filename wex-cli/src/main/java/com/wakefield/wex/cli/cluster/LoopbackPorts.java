@@ -38,7 +38,7 @@ public final class LoopbackPorts {
         });
     }
 
-    private static OptionalInt findUsedPort(int basePort, int portCount) {
+    public static OptionalInt findUsedPort(int basePort, int portCount) {
         return IntStream.range(basePort, basePort + portCount)
                 .filter(port -> !isFree(port))
                 .findFirst();
