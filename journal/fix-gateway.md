@@ -69,3 +69,14 @@ busy before the replay ends, an unsaved inbound MsgSeqNum, no duplicate check, a
 snapshot without stream positions, which `FixStateTest` now covers.
 
 `MalformedInputTest` found one defect: a MsgType of NUL produced a BusinessMessageReject without its required RefMsgType.
+
+## A session that dropped every order after a failover
+
+`FixIT` hung once in CI: no fill followed a kill of the FIX primary. 96 more kills under heavy CPU load did not repeat it. I suspected
+the election, a crash of the new primary, and QuickFIX/J's choice of host; all were wrong. Twelve initiators on one shard made
+each kill test twelve logons, and one of about 115 hung.
+
+Its log showed a new order between the resent messages 408 and 409, written by another thread, and our gateway still expected 409 a
+minute later. So 409 had overtaken 408 on the wire (inferred; I have no packet capture). We dropped it, and repeated a ResendRequest only
+at a Heartbeat, which a member that keeps sending orders never sends. The gateway now also repeats it once no resent message has come
+for a second. Queueing early messages instead would need memory per session, and a limit with the same fallback.

@@ -140,6 +140,26 @@ class SessionProtocolTest {
     }
 
     @Test
+    void shouldRequestAGapAgainWhenABusyMemberHasSwappedTwoResentMessages() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.nextSeqNum = 3;
+        member.sendOrder("11=B");
+        member.expectMessage("35=2|7=2|16=0");
+
+        member.resend(3, TestInitiator.formatOrder("11=B"));
+        member.resend(2, TestInitiator.formatOrder("11=A"));
+        member.expectMessage("150=0|11=A");
+        member.sendOrder("11=C");
+        member.expectSilence();
+        exchange.runForMs(1_000);
+        member.sendOrder("11=D");
+
+        member.expectMessage("35=2|7=3|16=0");
+        member.resend(3, TestInitiator.formatOrder("11=B"));
+        member.expectMessage("150=0|11=B");
+    }
+
+    @Test
     void shouldRejectAnOrderThatIsResentFromThePreviousTradingDay() {
         TestInitiator member = exchange.connect("fix-1");
         member.nextSeqNum = 3;

@@ -38,9 +38,7 @@ final class SessionProtocol {
     private final MessageSender sender;
     private final Heartbeats heartbeats;
     private final Timer readTimer;
-    // Messages after a gap are dropped, because the ResendRequest asks for everything from the gap on.
-    private long highestDroppedSeqNum;
-    private long requestedEndSeqNum;
+    private final InboundGap gap = new InboundGap();
     private boolean loggingOut;
 
     SessionProtocol(SessionServer server, ActiveSession session, FixTransport transport) {
@@ -64,9 +62,10 @@ final class SessionProtocol {
         boolean isInSequence = logon.resetsSeqNum() || logon.msgSeqNum() == session.getNextInboundSeqNum();
         if (isInSequence) {
             session.setNextInboundSeqNum(logon.msgSeqNum() + 1);
+            gap.clear();
+        } else {
+            gap.onDroppedMessage(logon.msgSeqNum(), false, loop.getNowNs());
         }
-        highestDroppedSeqNum = isInSequence ? 0 : logon.msgSeqNum();
-        requestedEndSeqNum = 0;
         sender.setNextExpectedSeqNum(logon.nextExpectedSeqNum());
         session.sendLogon(logon);
         heartbeats.start(logon.heartBtInt());
@@ -131,21 +130,21 @@ final class SessionProtocol {
                 ? !fields.isSet(FIX44Tags.GapFillFlag)
                 : msgType == FIX44MsgTypes.Logon && fields.isSet(FIX44Tags.ResetSeqNumFlag);
         long expectedSeqNum = session.getNextInboundSeqNum();
+        if (fields.isSet(FIX44Tags.PossDupFlag)) {
+            gap.onResentMessage(loop.getNowNs());
+        }
         if (isReset) {
             processMessage(msgType, fields, msgSeqNum);
         } else if (msgSeqNum == expectedSeqNum) {
             session.setNextInboundSeqNum(msgSeqNum + 1);
             processMessage(msgType, fields, msgSeqNum);
         } else if (msgSeqNum > expectedSeqNum) {
-            highestDroppedSeqNum = Math.max(highestDroppedSeqNum, msgSeqNum);
+            gap.onDroppedMessage(msgSeqNum, msgType == FIX44MsgTypes.Heartbeat, loop.getNowNs());
             // These are never resent, and both ends would wait for each other if a ResendRequest were dropped.
             if (msgType == FIX44MsgTypes.ResendRequest
                     || msgType == FIX44MsgTypes.Logout
                     || msgType == FIX44MsgTypes.TestRequest) {
                 processMessage(msgType, fields, msgSeqNum);
-            } else if (msgType == FIX44MsgTypes.Heartbeat) {
-                // The member is idle although the gap is open, so the request or a part of its answer was garbled.
-                requestedEndSeqNum = 0;
             }
         } else if (!fields.isSet(FIX44Tags.PossDupFlag)) {
             throw Headers.createSeqNumException(msgSeqNum, expectedSeqNum);
@@ -221,8 +220,7 @@ final class SessionProtocol {
 
     private void requestMissingMessages() {
         long expectedSeqNum = session.getNextInboundSeqNum();
-        if (highestDroppedSeqNum >= expectedSeqNum && requestedEndSeqNum < expectedSeqNum && !loggingOut) {
-            requestedEndSeqNum = highestDroppedSeqNum;
+        if (!loggingOut && gap.tryStartRequest(expectedSeqNum, loop.getNowNs())) {
             session.send(SessionMessages.createResendRequest(expectedSeqNum));
         }
     }
