@@ -80,6 +80,10 @@
     <field name="session" id="1" type="int32"/>
   </sbe:message>
 
+  <sbe:message name="FixLogoffInput" id="208" description="A session has no connection: starts its grace period.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="FixSessionMessage" id="210" description="A sent message that concerns no order.">
     <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest."/>
     <field name="refTagId" id="2" type="int32"/>

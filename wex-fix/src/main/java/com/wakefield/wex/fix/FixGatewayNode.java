@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.ManagedNode;
@@ -137,11 +138,13 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     private final class PrimaryRoute implements FixPort.Route {
         @Override
-        public boolean tryServe(Socket socket) {
-            if (server != null) {
-                server.accept(socket, tlsContext);
-            }
+        public boolean isPrimary() {
             return server != null;
+        }
+
+        @Override
+        public void serveConnection(Socket socket) {
+            requireNonNull(server).accept(socket, tlsContext);
         }
 
         @Override

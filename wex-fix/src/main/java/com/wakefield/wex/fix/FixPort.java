@@ -27,19 +27,22 @@ final class FixPort {
 
     /** Where connections go at the moment. */
     interface Route {
-        /** Returns whether this node is the primary and has taken {@code socket}. */
-        boolean tryServe(Socket socket);
+        boolean isPrimary();
+
+        /** Requires {@link #isPrimary}. */
+        void serveConnection(Socket socket);
 
         /** Returns the FIX endpoint of the primary, if that is another node and it responds. */
         Optional<Endpoint> findPrimaryEndpoint();
     }
 
     private final EventLoop loop;
+    private final Endpoint endpoint;
     private final Route route;
-    private final Network.Listener listener;
     private final Timer pollTimer;
     private final ArrayDeque<WaitingSocket> waitingSockets = new ArrayDeque<>();
     private final List<SocketProxy> proxies = new ArrayList<>();
+    private Network.@Nullable Listener listener;
     private @Nullable Endpoint primaryEndpoint;
     private long primarySeenNs;
 
@@ -54,6 +57,7 @@ final class FixPort {
 
     FixPort(EventLoop loop, Endpoint endpoint, Route route) {
         this.loop = loop;
+        this.endpoint = endpoint;
         this.route = route;
         this.pollTimer = loop.createTimer(this::poll);
         this.listener = loop.getNetwork().listen(endpoint, this::accept);
@@ -65,7 +69,8 @@ final class FixPort {
 
     /** Stops listening, and closes the proxied and the waiting connections. */
     void close() {
-        listener.close();
+        pollTimer.cancel();
+        stopListening();
         closeProxies();
         waitingSockets.forEach(waiting -> waiting.socket().close());
         waitingSockets.clear();
@@ -74,6 +79,14 @@ final class FixPort {
     void closeProxies() {
         proxies.forEach(SocketProxy::close);
         proxies.clear();
+    }
+
+    /** QuickFIX/J returns to its first host after each successful connect, so only a refusal makes it try the next. */
+    private void stopListening() {
+        if (listener != null) {
+            listener.close();
+            listener = null;
+        }
     }
 
     private void accept(Socket socket) {
@@ -87,8 +100,7 @@ final class FixPort {
     private void poll() {
         long nowNs = loop.getNowNs();
         Optional<Endpoint> primary = route.findPrimaryEndpoint();
-        if (primary.map(endpoint -> !endpoint.equals(primaryEndpoint))
-                .orElse(nowNs - primarySeenNs > PRIMARY_TIMEOUT_NS)) {
+        if (primary.map(found -> !found.equals(primaryEndpoint)).orElse(nowNs - primarySeenNs > PRIMARY_TIMEOUT_NS)) {
             closeProxies();
         }
         if (primary.isPresent()) {
@@ -99,21 +111,26 @@ final class FixPort {
         while (!waitingSockets.isEmpty() && tryDispatch(waitingSockets.peek(), primary)) {
             waitingSockets.remove();
         }
-        if (!proxies.isEmpty() || !waitingSockets.isEmpty()) {
-            pollTimer.schedule(waitingSockets.isEmpty() ? PROXY_POLL_INTERVAL_NS : WAITING_POLL_INTERVAL_NS);
+        if (listener == null && (route.isPrimary() || primary.isPresent())) {
+            listener = loop.getNetwork().listen(endpoint, this::accept);
+        }
+        if (listener == null || !waitingSockets.isEmpty()) {
+            pollTimer.schedule(WAITING_POLL_INTERVAL_NS);
+        } else if (!proxies.isEmpty()) {
+            pollTimer.schedule(PROXY_POLL_INTERVAL_NS);
         }
     }
 
     private boolean tryDispatch(WaitingSocket waiting, Optional<Endpoint> primary) {
         Socket socket = waiting.socket();
         socket.setInterest(true, false);
-        if (route.tryServe(socket)) {
-            return true;
-        }
-        if (primary.isPresent()) {
+        if (route.isPrimary()) {
+            route.serveConnection(socket);
+        } else if (primary.isPresent()) {
             proxies.add(new SocketProxy(loop, socket, primary.get()));
         } else if (loop.getNowNs() >= waiting.deadlineNs()) {
             socket.close();
+            stopListening();
         } else {
             socket.setInterest(false, false);
             return false;

@@ -2,14 +2,10 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.protocol.codec.Reason;
-import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +29,7 @@ class FailoverTest {
         buyer.sendOrder("11=bid");
         seller.expectMessage("150=F|151=400");
 
-        killAndWipePrimary();
+        exchange.killAndWipe(exchange.getFixPrimary());
         buyer.reconnect();
         buyer.sendLogon("");
         buyer.expectMessage("35=A|34=4");
@@ -82,7 +78,7 @@ class FailoverTest {
             member.enterOrder("11=" + index);
         }
 
-        exchange.getConfig().getFixGateways(0).forEach(this::killAndWipe);
+        exchange.getConfig().getFixGateways(0).forEach(exchange::killAndWipe);
         member.reconnect();
         member.sendLogon("");
 
@@ -100,46 +96,6 @@ class FailoverTest {
     }
 
     @Test
-    void shouldCancelOnDisconnectOnlyAfterTheGracePeriod() {
-        TestInitiator member = exchange.connect("fix-1");
-        member.sendLogon("5006=2000");
-        member.expectMessage("35=A|5006=2000");
-        member.enterOrder("11=A");
-
-        killAndWipePrimary();
-        member.reconnect();
-        member.sendLogon("5006=2000");
-        member.expectMessage("35=A|34=3");
-        exchange.runForMs(8_000);
-        member.expectSilence();
-
-        member.getConnection().close();
-        exchange.runForMs(2_100);
-        member.reconnect();
-        member.sendLogon("789=4");
-        member.expectMessage("35=A|34=5");
-        member.expectMessage("150=4|11=A");
-    }
-
-    @Test
-    void shouldCancelOnDisconnectByTheMembersSettingWhenTheWholeShardIsDown() {
-        exchange.changeConfig(
-                exchange.getConfig().accounts(),
-                List.of(new MemberRules("member-1", 0, 0, 0, SelfTradePrevention.NONE, 500)));
-        List<Reason> reasons = new ArrayList<>();
-        exchange.logInNatively(
-                exchange.getAccount("drop-copy-1").credentials(), report -> reasons.add(report.reason()));
-        exchange.logOn("fix-1").enterOrder("11=A");
-
-        exchange.getConfig()
-                .getFixGateways(0)
-                .forEach(node -> exchange.getProcess(node).crash());
-        exchange.runForMs(7_000);
-
-        assertThat(reasons).contains(Reason.DISCONNECTED);
-    }
-
-    @Test
     void shouldKeepSessionsThroughAShortPauseOfThePrimary() {
         TestInitiator member = exchange.logOn("fix-1");
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
@@ -154,9 +110,7 @@ class FailoverTest {
     @Test
     void shouldSendNothingUnsavedAndRefuseOrdersButNotCancelsWhileBothBackupsArePaused() {
         TestInitiator member = exchange.logOn("fix-1");
-        List<SimulatedProcess> backups = exchange.getFixGateways(Node.Role.BACKUP).stream()
-                .map(exchange::getProcess)
-                .toList();
+        List<SimulatedProcess> backups = exchange.getFixBackupProcesses();
         backups.forEach(SimulatedProcess::pause);
 
         member.sendOrder("11=A");
@@ -186,14 +140,53 @@ class FailoverTest {
         member.expectMessage("35=A|34=3");
     }
 
-    private void killAndWipePrimary() {
-        killAndWipe(exchange.getFixPrimary());
+    @Test
+    void shouldRefuseConnectionsAtANodeOnlyWhileItKnowsNoPrimary() {
+        NodeConfig backup = exchange.getFixGateways(Node.Role.BACKUP).get(0);
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(peer -> exchange.getSimulation().getNetwork().partition(backup.host(), peer.host()));
+        exchange.runForMs(3_000);
+        TestInitiator member =
+                new TestInitiator(exchange, exchange.getAccount("fix-1").credentials());
+        member.connect(backup);
+        exchange.waitUntil(member.getConnection()::isClosed);
+
+        member.connect(backup);
+        exchange.runForMs(5);
+        assertThat(member.getConnection().isClosed()).isTrue();
+
+        exchange.getSimulation().getNetwork().heal();
+        exchange.waitUntilReady();
+        exchange.runForMs(10);
+        member.connect(backup);
+        member.sendLogon("");
+        member.expectMessage("35=A");
     }
 
-    private void killAndWipe(NodeConfig node) {
-        exchange.getProcess(node).crash();
-        exchange.getDisk(node).wipe();
-        exchange.startNode(node);
+    @Test
+    void shouldReplayTheDayAndTradeAfterAllThreeNodesRestartWithEmptyDisks() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.sendOrder("11=A");
+        member.expectMessage("150=0|37=1000|17=3-0-1");
+
+        for (NodeConfig node : exchange.getConfig().getFixGateways(0)) {
+            exchange.getProcess(node).crash();
+            exchange.getDisk(node).wipe();
+        }
+        exchange.getConfig().getFixGateways(0).forEach(exchange::startNode);
         exchange.waitUntilReady();
+        member.reconnect();
+        member.nextSeqNum = 1;
+        member.sendLogon("141=Y");
+
+        member.expectMessage("35=A|34=1");
+        member.expectMessage("150=0|37=1000|17=3-0-1");
+        member.send("35=F|11=B|41=A");
+        member.expectMessage("35=9|5002=102");
+        member.send("35=q|11=C|530=7");
+        member.expectMessage("150=4|37=1000");
+        member.expectMessage("35=r|533=1");
+        member.enterOrder("11=D");
     }
 }

@@ -44,6 +44,7 @@ final class TestExchange implements AutoCloseable {
 
     private final Simulation simulation;
     private final int maxClOrdIdCount;
+    private final LogSizes fixLogSizes;
     private final Map<NodeConfig, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<NodeConfig, ManagedNode> nodes = new LinkedHashMap<>();
     private ClusterConfig config;
@@ -53,6 +54,11 @@ final class TestExchange implements AutoCloseable {
     }
 
     TestExchange(long seed, int maxClOrdIdCount) {
+        this(seed, maxClOrdIdCount, LOG_SIZES);
+    }
+
+    TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes) {
+        this.fixLogSizes = fixLogSizes;
         this.simulation = new Simulation(seed);
         this.maxClOrdIdCount = maxClOrdIdCount;
         List<String> hosts =
@@ -89,12 +95,19 @@ final class TestExchange implements AutoCloseable {
         ManagedNode node = switch (nodeConfig.kind()) {
             case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
             case FIX_GATEWAY ->
-                new FixGatewayNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES, maxClOrdIdCount);
+                new FixGatewayNode(loop, getDisk(nodeConfig), config, nodeConfig, fixLogSizes, maxClOrdIdCount);
             default -> new ReplicaNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES, null);
         };
         process.addExitHook(node::close);
         processes.put(nodeConfig, process);
         nodes.put(nodeConfig, node);
+    }
+
+    void killAndWipe(NodeConfig node) {
+        getProcess(node).crash();
+        getDisk(node).wipe();
+        startNode(node);
+        waitUntilReady();
     }
 
     Node getNode(NodeConfig node) {
@@ -117,6 +130,10 @@ final class TestExchange implements AutoCloseable {
 
     NodeConfig getFixPrimary() {
         return getFixGateways(Node.Role.PRIMARY).get(0);
+    }
+
+    List<SimulatedProcess> getFixBackupProcesses() {
+        return getFixGateways(Node.Role.BACKUP).stream().map(this::getProcess).toList();
     }
 
     Account getAccount(String username) {

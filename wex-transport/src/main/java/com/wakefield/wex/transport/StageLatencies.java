@@ -15,7 +15,7 @@ public final class StageLatencies {
 
     /** The stages, in the order in which an order passes them. */
     public enum Stage {
-        /** Gateway: the wait of an input that could not be forwarded at once. */
+        /** Gateway or FIX gateway: the wait of an input that could not be forwarded at once. */
         QUEUE,
         /** Gateway: from forwarding an input until a replica has acknowledged it. Sampled. */
         PARTITION,

@@ -37,7 +37,11 @@ final class ActiveSession {
         this.nextInboundSeqNum = state == null ? 1 : state.getNextInboundSeqNum();
         this.cancelOnDisconnectMs = state == null ? CancelOnDisconnect.OFF : state.getCancelOnDisconnectMs();
         link.logIn();
-        startGracePeriod();
+        if (state == null || state.getGracePeriodStartNs() == 0) {
+            startGracePeriod();
+        } else {
+            resumeGracePeriod(state.getGracePeriodStartNs());
+        }
     }
 
     Account getAccount() {
@@ -129,7 +133,14 @@ final class ActiveSession {
 
     private void startGracePeriod() {
         if (cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
+            server.getInputs().appendLogoff(account.session());
             gracePeriodTimer.schedule(MILLISECONDS.toNanos(cancelOnDisconnectMs));
         }
+    }
+
+    /** {@code startNs} is from an earlier primary's wall clock, which may be ahead of this one. */
+    private void resumeGracePeriod(long startNs) {
+        long elapsedNs = Math.max(0, server.getLoop().getClock().getWallClockNs() - startNs);
+        gracePeriodTimer.schedule(Math.max(0, MILLISECONDS.toNanos(cancelOnDisconnectMs) - elapsedNs));
     }
 }

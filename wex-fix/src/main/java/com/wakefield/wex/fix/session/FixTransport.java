@@ -27,7 +27,9 @@ final class FixTransport implements ByteConnection.Handler {
     private final @Nullable EmbeddedChannel tlsChannel;
     private final ByteBuffer decryptedInput;
     private final ByteBuf unencryptedOutput = Unpooled.buffer(0);
-    private long backlogStartNs = Long.MAX_VALUE;
+    private long arrivalNs;
+    private long lastReadNs = Long.MIN_VALUE;
+    private boolean lastReadFull;
 
     FixTransport(EventLoop loop, Socket socket, Optional<SSLContext> tlsContext, ByteConnection.Handler handler) {
         this.loop = loop;
@@ -64,9 +66,9 @@ final class FixTransport implements ByteConnection.Handler {
         return connection.getPendingBytes();
     }
 
-    /** Returns for how long every read has filled the buffer, which means that more input waits in the socket. */
-    long getBacklogDurationNs() {
-        return Math.max(0, loop.getNowNs() - backlogStartNs);
+    /** Returns since when the input of the latest read may have waited in the socket. */
+    long getArrivalNs() {
+        return arrivalNs;
     }
 
     void setReadEnabled(boolean enabled) {
@@ -83,7 +85,7 @@ final class FixTransport implements ByteConnection.Handler {
 
     @Override
     public void onInput(ByteBuffer input) {
-        backlogStartNs = input.limit() == INPUT_CAPACITY ? Math.min(backlogStartNs, loop.getNowNs()) : Long.MAX_VALUE;
+        updateArrivalTime(input.limit() == INPUT_CAPACITY);
         if (tlsChannel == null) {
             handler.onInput(input);
         } else if (tlsChannel.isOpen()) {
@@ -99,6 +101,17 @@ final class FixTransport implements ByteConnection.Handler {
         if (tlsChannel != null) {
             loop.execute(tlsChannel::finishAndReleaseAll);
         }
+    }
+
+    /** A read that fills the buffer leaves input in the socket, which may be as old as that of the first such read. */
+    private void updateArrivalTime(boolean isFull) {
+        boolean continuesBacklog = lastReadFull && (isFull || lastReadNs >= loop.getEarliestArrivalNs());
+        long nowNs = loop.refreshTime();
+        if (!continuesBacklog) {
+            arrivalNs = Math.max(lastReadNs, loop.getEarliestArrivalNs());
+        }
+        lastReadNs = nowNs;
+        lastReadFull = isFull;
     }
 
     private void decrypt(EmbeddedChannel channel, ByteBuffer input) {

@@ -1,47 +1,37 @@
 package com.wakefield.wex.fix.session;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputEncoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
+import com.wakefield.wex.protocol.codec.FixLogoffInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.Replica;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the primary's inputs to the journal of one epoch, and watches how many are still to be saved. */
+/** Appends the primary's inputs to the journal of one epoch. */
 final class InputWriter {
-    /** About 2,000 inputs. New orders get busy once more than this has been unsaved for the longest queueing time. */
-    static final int WINDOW_BYTES = 256 * 1024;
-
     /** Past this many unsaved bytes, which in practice are cancels and reports, their sources are not read. */
     static final int MAX_BACKLOG_BYTES = 8 << 20;
-
-    private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
-    private static final long MAX_STALL_NS = MILLISECONDS.toNanos(100);
-    private static final long NEVER = Long.MAX_VALUE;
 
     private final Replica<FixState> replica;
     private final long epoch;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
     private final Frame frame = new Frame();
     private final FixReportInputEncoder reportInput = new FixReportInputEncoder();
-    private long appliedPosition;
-    private long windowFullSinceNs = NEVER;
-    private long stalledSinceNs = NEVER;
-    private boolean overloaded;
+    private final ReportEncoder busyReport = new ReportEncoder();
+    private final Frame busyReportFrame = new Frame().wrap(Frame.allocate(busyReport), 0);
     private int appendedCount;
 
     InputWriter(Replica<FixState> replica) {
@@ -49,20 +39,8 @@ final class InputWriter {
         this.epoch = replica.getServingEpoch();
     }
 
-    /** Call this after applying entries. Returns the number of inputs since the previous call. */
-    int poll(long nowNs) {
-        if (getBacklogBytes() <= WINDOW_BYTES) {
-            windowFullSinceNs = NEVER;
-        } else {
-            windowFullSinceNs = Math.min(windowFullSinceNs, nowNs);
-        }
-        if (getBacklogBytes() == 0 || appliedPosition != replica.getAppliedPosition()) {
-            appliedPosition = replica.getAppliedPosition();
-            stalledSinceNs = NEVER;
-        } else {
-            stalledSinceNs = Math.min(stalledSinceNs, nowNs);
-        }
-        overloaded = nowNs - windowFullSinceNs > MAX_QUEUED_NS || nowNs - stalledSinceNs > MAX_STALL_NS;
+    /** Returns the number of inputs since the previous call. */
+    int takeAppendedCount() {
         int count = appendedCount;
         appendedCount = 0;
         return count;
@@ -70,11 +48,6 @@ final class InputWriter {
 
     long getBacklogBytes() {
         return replica.getEndPosition() - replica.getAppliedPosition();
-    }
-
-    /** Returns whether the backups are too slow, or have both stopped, so that a new order would wait too long. */
-    boolean isOverloaded() {
-        return overloaded;
     }
 
     void appendStartDay(FixState.Day day, long hashSeed) {
@@ -112,8 +85,19 @@ final class InputWriter {
         appendInput(buffer);
     }
 
+    /** Answers a pending request that has not been forwarded, as an order gateway would. */
+    void appendBusyReport(int session, long requestId) {
+        busyReport.reportType(ReportType.BUSY).session(session).requestId(requestId);
+        appendReport(session, busyReportFrame);
+    }
+
     void appendCaughtUp(int session, long firstRequestId) {
         startInput(new FixCaughtUpInputEncoder(), null).session(session).firstRequestId(firstRequestId);
+        appendInput(buffer);
+    }
+
+    void appendLogoff(int session) {
+        startInput(new FixLogoffInputEncoder(), null).session(session);
         appendInput(buffer);
     }
 

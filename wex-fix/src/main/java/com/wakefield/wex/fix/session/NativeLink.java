@@ -44,6 +44,9 @@ final class NativeLink implements ConnectionHandler {
      */
     private static final int CANCEL_ON_DISCONNECT_MARGIN_MS = 5_000;
 
+    /** A drop copy may replay a whole day, behind which orders must not queue. */
+    private static final int MAX_DROP_COPY_BACKLOG_BYTES = 64 * 1024;
+
     private static final ConnectionOptions OPTIONS =
             new ConnectionOptions(32 * 1024, 64 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
     private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(1);
@@ -71,9 +74,8 @@ final class NativeLink implements ConnectionHandler {
         this.account = account;
         this.retryTimer = server.getLoop().createTimer(this::logIn);
         this.readTimer = server.getLoop().createTimer(this::updateReading);
-        // A drop copy may replay a whole day, which must not fill the window that orders need.
         this.maxBacklogBytes =
-                account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : InputWriter.WINDOW_BYTES / 4;
+                account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
         this.replayEndsByPartition = new long[server.getDirectory().getPartitionCount()];
         // A member's sessions share a gateway, because each gateway counts its rate limit separately.
         this.gatewayIndex = server.getDirectory().getRules(account).getMemberId();

@@ -24,9 +24,6 @@ final class SessionProtocol {
     /** Past this many unanswered requests, which in practice are cancels, TCP backpressure slows the member. */
     private static final int MAX_PENDING_REQUEST_COUNT = 250_000;
 
-    /** A member whose socket has been backlogged for this long sends faster than the gateway can serve it. */
-    private static final long MAX_SOCKET_BACKLOG_NS = MILLISECONDS.toNanos(100);
-
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(10);
     private static final char MULTI_CHARACTER_MSG_TYPE = 0;
 
@@ -208,14 +205,13 @@ final class SessionProtocol {
                             && isBusy();
             server.getInputs()
                     .appendInput(server.getRequestParser().parse(msgType, fields, account.session(), msgSeqNum, busy));
+            server.getAdmission().onRequestAppended(transport.getArrivalNs());
             server.getCounters().busyCount += busy ? 1 : 0;
         }
     }
 
     private boolean isBusy() {
-        return !session.getLink().isLoggedIn()
-                || server.getInputs().isOverloaded()
-                || transport.getBacklogDurationNs() > MAX_SOCKET_BACKLOG_NS;
+        return !session.getLink().isLoggedIn() || server.getAdmission().refusesOrder(transport.getArrivalNs());
     }
 
     private void requestMissingMessages() {

@@ -10,6 +10,7 @@ import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a shard's FIX sessions while this node is the primary of one epoch. */
@@ -31,12 +33,15 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final Replica<FixState> replica;
     private final FixState state;
     private final InputWriter inputs;
+    private final AdmissionControl admission;
     private final FixCounters counters;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
     private final Set<FixConnection> connections = new LinkedHashSet<>();
     private final UnauthenticatedConnections<FixConnection> unauthenticated =
             new UnauthenticatedConnections<>(FixConnection::disconnect);
     private final ArrayDeque<MessageSender> scheduledSenders = new ArrayDeque<>();
+    // A session and a request ID for each order. Inputs cannot be appended while an entry is being applied.
+    private final LongArrayQueue expiredOrders = new LongArrayQueue();
     // All connections share the codecs, which keeps their buffers in the processor's cache.
     private final MessageFormatter formatter;
     private final RequestParser requestParser = new RequestParser();
@@ -52,6 +57,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.replica = replica;
         this.state = replica.getStateMachine();
         this.inputs = new InputWriter(replica);
+        this.admission = new AdmissionControl(loop, replica);
         this.directory = directory;
         this.counters = counters;
         this.formatter = new MessageFormatter(loop.getClock());
@@ -77,11 +83,15 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     /** Sends the messages of the entries that were just applied, and returns a work count. */
     public int doWork(long nowNs) {
+        admission.poll(nowNs);
+        while (!expiredOrders.isEmpty()) {
+            inputs.appendBusyReport((int) expiredOrders.pollLong(), expiredOrders.pollLong());
+        }
         int senderCount = scheduledSenders.size();
         for (int count = 0; count < senderCount; count++) {
             scheduledSenders.remove().sendMessages();
         }
-        return senderCount + inputs.poll(nowNs);
+        return senderCount + inputs.takeAppendedCount();
     }
 
     /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */
@@ -109,9 +119,18 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
+    public void onRequestInput() {
+        admission.onRequestSaved();
+    }
+
+    @Override
     public void onRequest(SessionState session, RequestDecoder request) {
         ActiveSession active = sessions.get(session.getSession());
-        if (active != null) {
+        if (!Requests.isCancel(request.action()) && !admission.admitSavedOrder()) {
+            expiredOrders.addLong(session.getSession());
+            expiredOrders.addLong(request.requestId());
+            counters.busyCount++;
+        } else if (active != null) {
             active.getLink().send(request);
         }
     }
@@ -161,6 +180,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     InputWriter getInputs() {
         return inputs;
+    }
+
+    AdmissionControl getAdmission() {
+        return admission;
     }
 
     FixDirectory getDirectory() {

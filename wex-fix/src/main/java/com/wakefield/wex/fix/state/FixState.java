@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.FixAccountInputDecoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
+import com.wakefield.wex.protocol.codec.FixLogoffInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputDecoder;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FixState implements StateMachine {
     /** The version of the journal's meaning, of the stored messages and of the snapshot. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     /** The listener of a node that serves no sessions. */
     public static final Listener NO_LISTENER = new Listener() {};
@@ -49,6 +50,9 @@ public final class FixState implements StateMachine {
 
         /** {@code session} has stored a message. */
         default void onMessage(SessionState session) {}
+
+        /** A FixRequestInput is about to be applied. */
+        default void onRequestInput() {}
 
         /** {@code request} has become pending. */
         default void onRequest(SessionState session, RequestDecoder request) {}
@@ -180,6 +184,8 @@ public final class FixState implements StateMachine {
                 FixCaughtUpInputDecoder caughtUp = input.decode(new FixCaughtUpInputDecoder());
                 reports.onCaughtUp(getSession(caughtUp.session()), caughtUp.firstRequestId());
             }
+            case FixLogoffInputDecoder.TEMPLATE_ID ->
+                getSession(input.decode(new FixLogoffInputDecoder()).session()).gracePeriodStartNs = timestampNs;
             case FixDisconnectInputDecoder.TEMPLATE_ID ->
                 requests.cancelAllOrders(
                         getSession(input.decode(new FixDisconnectInputDecoder()).session()));
@@ -208,6 +214,7 @@ public final class FixState implements StateMachine {
                 session.getMessageStore().resetSeqNum();
             }
             session.cancelOnDisconnectMs = message.cancelOnDisconnectMs();
+            session.gracePeriodStartNs = 0;
         }
         outbox.send(session, payloadFrame);
     }

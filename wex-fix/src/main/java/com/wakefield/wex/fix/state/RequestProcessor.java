@@ -33,6 +33,7 @@ final class RequestProcessor {
     }
 
     void onRequest(SessionState session, FixRequestInputDecoder input) {
+        state.getListener().onRequestInput();
         session.nextInboundSeqNum = input.msgSeqNum() + 1;
         if (input.msgType() == FIX44MsgTypes.OrderStatusRequest) {
             onStatusRequest(session, input);

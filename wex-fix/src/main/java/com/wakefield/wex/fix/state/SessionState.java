@@ -26,6 +26,7 @@ public final class SessionState {
     long nextInboundSeqNum = 1;
     long unrecordedAliasCount;
     long ownExecIdCount;
+    long gracePeriodStartNs;
     int loginNumber;
     int cancelOnDisconnectMs;
 
@@ -69,6 +70,11 @@ public final class SessionState {
         return cancelOnDisconnectMs;
     }
 
+    /** Returns the wall clock time at which the grace period started, or 0 if it has not since the newest Logon. */
+    public long getGracePeriodStartNs() {
+        return gracePeriodStartNs;
+    }
+
     public long getNextRequestId() {
         return pendingRequests.getNextRequestId();
     }
@@ -108,6 +114,7 @@ public final class SessionState {
         output.writeLong(nextInboundSeqNum);
         output.writeLong(unrecordedAliasCount);
         output.writeLong(ownExecIdCount);
+        output.writeLong(gracePeriodStartNs);
         output.writeInt(loginNumber);
         output.writeInt(cancelOnDisconnectMs);
         usedClOrdIds.writeTo(output);
@@ -131,6 +138,7 @@ public final class SessionState {
         nextInboundSeqNum = input.readLong();
         unrecordedAliasCount = input.readLong();
         ownExecIdCount = input.readLong();
+        gracePeriodStartNs = input.readLong();
         loginNumber = input.readInt();
         cancelOnDisconnectMs = input.readInt();
         usedClOrdIds.readFrom(input);

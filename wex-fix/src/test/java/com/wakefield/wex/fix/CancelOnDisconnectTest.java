@@ -1,0 +1,127 @@
+package com.wakefield.wex.fix;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CancelOnDisconnectTest {
+    private final TestExchange exchange = new TestExchange();
+    private final List<Reason> cancelReasons = new ArrayList<>();
+
+    @BeforeEach
+    void recordCancels() {
+        exchange.logInNatively(exchange.getAccount("drop-copy-1").credentials(), report -> {
+            if (report.reportType() == ReportType.CANCELED) {
+                cancelReasons.add(report.reason());
+            }
+        });
+    }
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldCancelOnlyAfterTheGracePeriod() {
+        TestInitiator member = enterOrderWithGracePeriod(2_000);
+
+        exchange.killAndWipe(exchange.getFixPrimary());
+        member.reconnect();
+        member.sendLogon("5006=2000");
+        member.expectMessage("35=A|34=3");
+        exchange.runForMs(8_000);
+        member.expectSilence();
+
+        member.getConnection().close();
+        exchange.runForMs(2_100);
+        member.reconnect();
+        member.sendLogon("789=4");
+        member.expectMessage("35=A|34=5");
+        member.expectMessage("150=4|11=A");
+    }
+
+    @Test
+    void shouldContinueTheGracePeriodThroughFailovers() {
+        enterOrderWithGracePeriod(10_000).getConnection().close();
+        long disconnectNs = exchange.getSimulation().getNowNs();
+
+        for (int count = 0; count < 3; count++) {
+            exchange.runForMs(2_000);
+            exchange.killAndWipe(exchange.getFixPrimary());
+        }
+
+        assertThat(measureMsUntilCancel(disconnectNs)).isBetween(10_000L, 10_010L);
+        assertThat(cancelReasons).containsExactly(Reason.MASS_CANCEL);
+    }
+
+    @Test
+    void shouldStartTheGracePeriodAtTheFailoverThatDisconnectsTheMember() {
+        enterOrderWithGracePeriod(10_000);
+        long disconnectNs = exchange.getSimulation().getNowNs();
+
+        exchange.killAndWipe(exchange.getFixPrimary());
+        exchange.runForMs(5_000);
+        exchange.killAndWipe(exchange.getFixPrimary());
+
+        assertThat(measureMsUntilCancel(disconnectNs)).isBetween(10_000L, 10_100L);
+    }
+
+    @Test
+    void shouldCancelRightAfterAnElectionDuringWhichTheGracePeriodEnded() {
+        enterOrderWithGracePeriod(2_500).getConnection().close();
+        exchange.runForMs(1_300);
+
+        exchange.getProcess(exchange.getFixPrimary()).pause();
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isLessThan(2_200);
+    }
+
+    @Test
+    void shouldLetThePartitionsCancelWhenThePrimaryHasNoBackup() {
+        enterOrderWithGracePeriod(2_500).getConnection().close();
+
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::crash);
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(7_500L, 10_500L);
+        assertThat(cancelReasons).containsExactly(Reason.DISCONNECTED);
+    }
+
+    @Test
+    void shouldCancelByTheMembersSettingWhenTheWholeShardIsDown() {
+        exchange.changeConfig(
+                exchange.getConfig().accounts(),
+                List.of(new MemberRules("member-1", 0, 0, 0, SelfTradePrevention.NONE, 500)));
+        exchange.logOn("fix-1").enterOrder("11=A");
+
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getProcess(node).crash());
+        exchange.runForMs(7_000);
+
+        assertThat(cancelReasons).containsExactly(Reason.DISCONNECTED);
+    }
+
+    private TestInitiator enterOrderWithGracePeriod(int gracePeriodMs) {
+        TestInitiator member = exchange.connect("fix-1");
+        member.sendLogon("5006=" + gracePeriodMs);
+        member.expectMessage("35=A|5006=" + gracePeriodMs);
+        member.enterOrder("11=A");
+        return member;
+    }
+
+    private long measureMsUntilCancel(long startNs) {
+        exchange.waitUntil(() -> !cancelReasons.isEmpty());
+        return NANOSECONDS.toMillis(exchange.getSimulation().getNowNs() - startNs);
+    }
+}

@@ -1,0 +1,141 @@
+package com.wakefield.wex.fix;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.fix.message.WexTags;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverloadTest {
+    private static final int UNTIMED_REQUEST_COUNT = 32;
+
+    /** Large enough that a backlog is applied from memory. */
+    private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
+
+    private final TestExchange exchange = new TestExchange(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES);
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups() {
+        TestInitiator member = exchange.logOn("fix-1");
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+
+        sendOrders(member, 0, 100);
+        member.send("35=F|11=cancel|41=0");
+        exchange.runForMs(7);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+
+        IntStream.range(UNTIMED_REQUEST_COUNT, 100)
+                .forEach(index -> member.expectMessage("150=8|5002=100|11=" + index));
+        IntStream.range(0, UNTIMED_REQUEST_COUNT).forEach(index -> member.expectMessage("150=0|11=" + index));
+        member.expectMessage("150=4|11=cancel");
+        member.expectSilence();
+    }
+
+    @Test
+    void shouldAcceptABurstThatQueuesForLessThanTheLimit() {
+        TestInitiator member = exchange.logOn("fix-1");
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+
+        sendOrders(member, 0, 200);
+        exchange.runForMs(3);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+
+        assertThat(countAcceptedOrders(member, 200)).isEqualTo(200);
+    }
+
+    @Test
+    void shouldRefuseOrdersThatQueuedInTheSocketOfASlowPrimary() {
+        TestInitiator member = exchange.logOn("fix-1");
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+        primary.pause();
+        primary.setIterationListener(primary::pause);
+        sendOrders(member, 0, 2_000);
+
+        for (int iterationCount = 0; iterationCount < 40; iterationCount++) {
+            exchange.runForMs(1);
+            primary.resume();
+        }
+        primary.setIterationListener(() -> {});
+
+        // An iteration takes 1 ms, and reads 135 to 145 orders.
+        assertThat(countAcceptedOrders(member, 2_000)).isBetween(4 * 135, 5 * 145);
+        member.enterOrder("11=after the overload");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 20, 70})
+    void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs) {
+        for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {
+            for (NodeConfig target : exchange.getConfig().getFixGateways(0)) {
+                exchange.getSimulation()
+                        .getNetwork()
+                        .getLink(source.host(), target.host())
+                        .setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs));
+            }
+        }
+        exchange.killAndWipe(exchange.getFixPrimary());
+        TestInitiator member = exchange.logOn("fix-1");
+
+        for (int index = 0; index < 2_000; index += 10) {
+            sendOrders(member, index, index + 10);
+            exchange.runForMs(1);
+        }
+
+        assertThat(countAcceptedOrders(member, 2_000)).isEqualTo(2_000);
+    }
+
+    @Test
+    void shouldApplyEverySavedEntryBeforeReadingMoreRequests() {
+        TestInitiator member = exchange.logOn("fix-1");
+        Replica<?> replica = ((FixGatewayNode) exchange.getNode(exchange.getFixPrimary())).getReplica();
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+        sendOrders(member, 0, 2_000);
+        exchange.runForMs(50);
+        assertThat(replica.getEndPosition() - replica.getSavedPosition()).isGreaterThan(3L * LogRecord.MAX_LENGTH);
+        Set<Long> unappliedLengths = new HashSet<>();
+        exchange.getProcess(exchange.getFixPrimary())
+                .setIterationListener(
+                        () -> unappliedLengths.add(replica.getSavedPosition() - replica.getAppliedPosition()));
+
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+        exchange.waitUntil(() -> replica.getAppliedPosition() == replica.getEndPosition());
+
+        assertThat(unappliedLengths).containsExactly(0L);
+    }
+
+    private static void sendOrders(TestInitiator member, int firstClOrdId, int endClOrdId) {
+        IntStream.range(firstClOrdId, endClOrdId).forEach(clOrdId -> member.sendOrder("11=" + clOrdId));
+    }
+
+    /** Reads {@code answerCount} answers, each of which must be an acceptance or busy. */
+    private static int countAcceptedOrders(TestInitiator member, int answerCount) {
+        int acceptedCount = 0;
+        for (int count = 0; count < answerCount; count++) {
+            Map<Integer, String> answer = member.expectMessage("35=8");
+            if (answer.get(FIX44Tags.ExecType).equals("0")) {
+                acceptedCount++;
+            } else {
+                assertThat(answer).containsEntry(WexTags.REASON_CODE, "100");
+            }
+        }
+        return acceptedCount;
+    }
+}
