@@ -127,7 +127,9 @@ final class PrimaryRole {
     /** Steps down unless a peer is reachable. A recovering peer counts, or a cold start could never finish. */
     void checkBackups(long nowNs) {
         for (Peer peer : peerSet.getPeers()) {
-            if (peer.hasEchoedSince(nowNs - peer.getTimeoutNs() - STEP_DOWN_MARGIN_NS)) {
+            long sinceNs = nowNs - peer.getTimeoutNs() - STEP_DOWN_MARGIN_NS;
+            // The vote counts as an answer. Syncing it can have held up the heartbeats of both replicas.
+            if (electionNs > sinceNs || peer.hasEchoedSince(sinceNs)) {
                 return;
             }
         }

@@ -9,6 +9,7 @@ import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest {
@@ -55,6 +56,24 @@ class DiskFaultTest {
             backup.getDisk().setSyncLatencyNs(0);
             backup.start();
             replicaSet.assertConvergence();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1"})
+    void shouldElectAPrimaryAlthoughSyncingAVoteExceedsThePeerTimeout(int candidateSyncSeconds, int voterSyncSeconds) {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.NO_SNAPSHOTS)) {
+            replicaSet.saveInputs(5);
+            TestReplica oldPrimary = replicaSet.waitForPrimary();
+            replicaSet.finishBackgroundWork();
+            replicaSet.getBackups().get(0).getDisk().setSyncLatencyNs(SECONDS.toNanos(candidateSyncSeconds));
+            replicaSet.getBackups().get(1).getDisk().setSyncLatencyNs(SECONDS.toNanos(voterSyncSeconds));
+
+            oldPrimary.crash();
+            replicaSet.saveInputs(1);
+
+            assertThat(replicaSet.waitForPrimary().getStateMachine().getInputCount())
+                    .isEqualTo(6);
         }
     }
 
