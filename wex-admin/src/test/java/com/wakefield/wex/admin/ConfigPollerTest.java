@@ -1,0 +1,79 @@
+package com.wakefield.wex.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Credentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigPollerTest {
+    private static final Credentials CREDENTIALS = new Credentials("node", "the-secret-of-the-cluster");
+
+    private final Simulation simulation = new Simulation(1);
+    private ConfigVersion version;
+    private long publishedRevision;
+    private long receivedRevision;
+
+    @BeforeEach
+    void startReplicas(@TempDir Path directory) {
+        List<NodeConfig> nodes = NodePlanner.planNodes(new NodeCounts(1, 1, 0, List.of()), List.of("host"), 7000);
+        ClusterFile file = new ClusterFile(2027_01_08, ClusterFile.DEFAULT_DATA_ROOT, ClusterSettings.DEFAULTS, nodes);
+        ClusterDirectory.create(directory, file, Listings.generate(2), 1, 1);
+        version = new ConfigStore(directory).loadVersion();
+        for (NodeConfig replica : version.config().getReplicas(0)) {
+            AdminServer server =
+                    new AdminServer(simulation.startProcess("host").getLoop(), replica.getEndpoint(Service.ADMIN));
+            server.setLogins(List.of(CREDENTIALS));
+            server.createRegistry(Runnable::run)
+                    .register(ConfigOperations.READ, (username, known) -> new ConfigFiles(publishedRevision, Map.of()));
+        }
+    }
+
+    @Test
+    void shouldReadAChangeAtOnceAfterALongPause() {
+        SimulatedProcess process = simulation.startProcess("gateway");
+        new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofSeconds(1));
+        process.pause();
+        publishedRevision = 7;
+        simulation.runFor(Duration.ofMinutes(1));
+
+        process.resume();
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(receivedRevision).isEqualTo(7);
+    }
+
+    private final class RevisionRecorder implements ConfigPoller.Listener {
+        @Override
+        public ConfigVersion getVersion() {
+            return version;
+        }
+
+        @Override
+        public void onNewerFiles(ConfigFiles files) {
+            receivedRevision = files.revision();
+        }
+
+        @Override
+        public void onQuorum() {}
+    }
+}
