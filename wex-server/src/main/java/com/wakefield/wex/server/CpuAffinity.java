@@ -42,41 +42,20 @@ public final class CpuAffinity implements AutoCloseable {
 
     /** Moves every thread of this process to the shared CPUs. Threads that they start later inherit that. */
     public static CpuAffinity confineProcess(CpuPlan plan) {
-        if (plan.dedicatedCpuCount() > 0) {
-            try {
-                List<Integer> cpus =
-                        new ArrayList<>(parseAllowedCpus(Files.readAllLines(Path.of("/proc/self/status"))));
-                // Device interrupts usually go to the first or the last CPU, so both are among the shared ones.
-                Collections.rotate(cpus, 1);
-                int sharedCount = cpus.size() - plan.dedicatedCpuCount();
-                moveAllThreads(cpus.subList(0, sharedCount));
-                return new CpuAffinity(cpus, cpus.subList(sharedCount, cpus.size()));
-            } catch (IOException e) {
-                LOG.warn("running without CPU affinity: {}", e.getMessage());
-            }
-        }
-        return new CpuAffinity(List.of(), List.of());
+        CpuAffinity affinity = divideCpus(plan);
+        return moveProcess(affinity.getSharedCpus()) ? affinity : createDisabled();
     }
 
-    /**
-     * Runs {@code task} with the whole process on the shared CPUs if other nodes are pinned, and so may be trading. At
-     * a cluster's start it gets all CPUs.
-     */
+    /** Runs {@code task} with the whole process off the dedicated CPUs of other processes, which may be trading. */
     static void runAvoidingClaimedCpus(CpuPlan plan, Runnable task) {
-        CpuAffinity affinity = confineProcess(plan);
-        // One CPU at a time, so that nodes that start together do not take each other's probes for claims.
-        long claimedCount = affinity.dedicatedCpus.stream()
-                .filter(cpu -> {
-                    try (CpuAffinity probe = new CpuAffinity(List.of(), List.of())) {
-                        return !probe.tryClaim(cpu);
-                    }
-                })
-                .count();
-        if (claimedCount <= affinity.dedicatedCpus.size() / 4) {
+        CpuAffinity affinity = divideCpus(plan);
+        List<Integer> cpus = new ArrayList<>(affinity.allCpus);
+        boolean moved =
+                cpus.removeIf(cpu -> affinity.dedicatedCpus.contains(cpu) && isClaimed(cpu)) && moveProcess(cpus);
+        task.run();
+        if (moved) {
             affinity.restoreProcess();
         }
-        task.run();
-        affinity.restoreProcess();
     }
 
     /** Gives the calling thread a free dedicated CPU, or all CPUs if other processes have claimed them all. */
@@ -92,20 +71,14 @@ public final class CpuAffinity implements AutoCloseable {
      * one CPU.
      */
     public synchronized void pinToSharedCpu() {
-        List<Integer> sharedCpus = new ArrayList<>(allCpus.subList(0, allCpus.size() - dedicatedCpus.size()));
+        List<Integer> sharedCpus = new ArrayList<>(getSharedCpus());
         Collections.reverse(sharedCpus);
         claimCpu(sharedCpus).ifPresent(CpuAffinity::setThreadCpus);
     }
 
     /** Gives every thread of this process all of its original CPUs again. */
     void restoreProcess() {
-        if (!allCpus.isEmpty()) {
-            try {
-                moveAllThreads(allCpus);
-            } catch (IOException e) {
-                LOG.warn("cannot restore the CPU affinity: {}", e.getMessage());
-            }
-        }
+        moveProcess(allCpus);
     }
 
     /** Releases the claimed CPUs to other processes. */
@@ -126,6 +99,36 @@ public final class CpuAffinity implements AutoCloseable {
                 .filter(mask::testBit)
                 .boxed()
                 .toList();
+    }
+
+    private static CpuAffinity divideCpus(CpuPlan plan) {
+        if (plan.dedicatedCpuCount() > 0) {
+            try {
+                List<Integer> cpus =
+                        new ArrayList<>(parseAllowedCpus(Files.readAllLines(Path.of("/proc/self/status"))));
+                // Device interrupts usually go to the first or the last CPU, so both are among the shared ones.
+                Collections.rotate(cpus, 1);
+                return new CpuAffinity(cpus, cpus.subList(cpus.size() - plan.dedicatedCpuCount(), cpus.size()));
+            } catch (IOException e) {
+                LOG.warn("running without CPU affinity: {}", e.getMessage());
+            }
+        }
+        return createDisabled();
+    }
+
+    private static CpuAffinity createDisabled() {
+        return new CpuAffinity(List.of(), List.of());
+    }
+
+    private List<Integer> getSharedCpus() {
+        return allCpus.subList(0, allCpus.size() - dedicatedCpus.size());
+    }
+
+    /** Releases its lock at once, so that nodes that start together rarely take each other's probes for claims. */
+    private static boolean isClaimed(int cpu) {
+        try (CpuAffinity probe = createDisabled()) {
+            return !probe.tryClaim(cpu);
+        }
     }
 
     private Optional<List<Integer>> claimCpu(List<Integer> cpus) {
@@ -162,18 +165,20 @@ public final class CpuAffinity implements AutoCloseable {
         return false;
     }
 
-    /** Retries, because {@code taskset} gives up on the remaining threads when one has ended since it listed them. */
-    private static void moveAllThreads(List<Integer> cpus) throws IOException {
-        for (int attemptCount = 1; ; attemptCount++) {
+    /** Returns whether all threads are now on {@code cpus}. An empty list has no effect. */
+    private static boolean moveProcess(List<Integer> cpus) {
+        // taskset gives up on the remaining threads when one has ended since it listed them.
+        for (int attemptCount = 1; attemptCount <= MAX_ATTEMPT_COUNT && !cpus.isEmpty(); attemptCount++) {
             try {
                 runTaskset("-apc", cpus, "/proc/self");
-                return;
+                return true;
             } catch (IOException e) {
                 if (attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw e;
+                    LOG.warn("cannot move this process to CPUs {}: {}", cpus, e.getMessage());
                 }
             }
         }
+        return false;
     }
 
     private static void runTaskset(String flags, List<Integer> cpus, String procLink) throws IOException {

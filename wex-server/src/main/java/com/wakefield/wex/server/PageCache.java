@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * Returns files' pages to the kernel. A log that kept them would use up the recently used free memory. Every allocation
  * on the machine, even that of a socket buffer, could then wait milliseconds for reclaim or for the hypervisor.
  */
-public final class PageCache {
+final class PageCache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
     private static final long CHUNK_LENGTH = 4 << 20;
     private static final int O_RDONLY = 0;
@@ -35,7 +35,7 @@ public final class PageCache {
      * later call evicts. This can block on the disk.
      */
     @SuppressWarnings("ThreadPriorityCheck") // The yield lets an event loop on the same CPU run between chunks.
-    public static void evictFile(Path path) {
+    static void evictFile(Path path) {
         if (C_LIBRARY != null) {
             int descriptor = C_LIBRARY.open(path.toString(), O_RDONLY);
             if (descriptor >= 0) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
-import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,13 +60,6 @@ class CpuPlanTest {
         List<NodeConfig> nodes = NodePlanner.planNodes(NodeCounts.forCores(cpuCount), List.of(LOOPBACK), 7000);
 
         assertThat(CpuPlan.isOversubscribed(nodes, LOOPBACK, cpuCount)).isEqualTo(expected);
-    }
-
-    @Test
-    void shouldReadACpuMaskOfSeveralWords() throws IOException {
-        List<String> status = List.of("Name:\tjava", "Cpus_allowed:\t1,0000000d", "Cpus_allowed_list:\t0,2-3,32");
-
-        assertThat(CpuAffinity.parseAllowedCpus(status)).containsExactly(0, 2, 3, 32);
     }
 
     private static CpuPlan createPlan(List<String> hosts, int cpuCount) {

@@ -45,7 +45,6 @@ public final class LoadRun implements AutoCloseable {
     private final List<BackgroundTask> tasks = new ArrayList<>();
     private long startNs;
     private @Nullable SubscriberLoad subscribers;
-    private @Nullable HistoryEvictor historyEvictor;
     private @Nullable LoadSummary summary;
     private volatile boolean closed;
 
@@ -121,7 +120,6 @@ public final class LoadRun implements AutoCloseable {
         senders.logIn(sessions, statistics, options.output);
         senders.prepareSources(traffic);
         connectSubscribers();
-        historyEvictor = new HistoryEvictor(options.output);
         CpuAffinity affinity = senders.pinThreads();
         if (subscribers != null) {
             subscribers.pinThreads(affinity);
@@ -153,7 +151,7 @@ public final class LoadRun implements AutoCloseable {
 
     /** Cleans up after a failed start, so that the same command can be repeated. */
     private void discardRun() throws IOException {
-        CloseHelper.quietCloseAll(senders, traffic, subscribers, historyEvictor);
+        CloseHelper.quietCloseAll(senders, traffic, subscribers);
         if (startNs == 0) {
             for (HistoryFile history : HistoryFile.findAll(options.output)) {
                 Files.delete(history.path());
@@ -174,8 +172,6 @@ public final class LoadRun implements AutoCloseable {
             }
             monitorUntil(() -> senders.hasFinishedReceiving() && hasFinishedSending());
             feed = feedLoad == null || closed ? null : feedLoad.finish();
-        } finally {
-            CloseHelper.close(historyEvictor);
         }
         if (!closed) {
             Measurements measurements = statistics.finish(getElapsedNs(), generator, feed);

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -54,7 +55,8 @@ public final class HttpServer implements AutoCloseable {
         defaultRoute = route;
     }
 
-    public void listen(Endpoint endpoint, Optional<SSLContext> sslContext) throws IOException {
+    /** Returns the bound port, which the operating system chooses if the port of {@code endpoint} is 0. */
+    public int listen(Endpoint endpoint, Optional<SSLContext> sslContext) throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(executor)
                 .channel(NioServerSocketChannel.class)
@@ -70,6 +72,7 @@ public final class HttpServer implements AutoCloseable {
             throw new IOException(
                     "cannot listen on " + endpoint + ": " + describeFailure(binding.cause()), binding.cause());
         }
+        return ((InetSocketAddress) binding.channel().localAddress()).getPort();
     }
 
     @Override

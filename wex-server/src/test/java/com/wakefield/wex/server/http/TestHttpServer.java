@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +11,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /** A server on a free loopback port, and the requests that tests send to it. */
 public final class TestHttpServer implements AutoCloseable {
+    private static final String HOST = "127.0.0.1";
+
     private final HttpServer server = new HttpServer();
     private Endpoint endpoint;
 
@@ -21,10 +21,7 @@ public final class TestHttpServer implements AutoCloseable {
     }
 
     public void startListening() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            endpoint = new Endpoint(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-        }
-        server.listen(endpoint, Optional.empty());
+        endpoint = new Endpoint(HOST, server.listen(new Endpoint(HOST, 0), Optional.empty()));
     }
 
     /** Returns the whole response, with its status line and headers. */
