@@ -97,8 +97,8 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     }
 
     /**
-     * Gives a directory of version 0.1.0 its first operator. The secret is derived from the cluster's, so that every
-     * host's copy gains the same.
+     * Gives a directory that predates operators.csv its first operator. The secret is derived from the cluster's, so
+     * that every host's copy gains the same.
      */
     void addDerivedOperator() {
         writeFirstOperator(deriveSecret("wex-first-operator"));
@@ -114,6 +114,13 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     public Path getDataDirectory(NodeConfig node) {
         return getDataRoot().resolve(node.name());
+    }
+
+    /** Returns the replicas that have a data directory on this host. */
+    public List<NodeConfig> findLocalReplicas() {
+        return getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA && Files.isDirectory(getDataDirectory(node)))
+                .toList();
     }
 
     /** Returns the cluster directory of an earlier day, with the files that it ended on. */

@@ -27,6 +27,9 @@ public record ClusterSettings(
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
         requirePositive("max_open_orders_per_session", maxOpenOrdersPerSession);
+        if (reservedOrders < 0) {
+            throw new IllegalArgumentException("reserved_orders = " + reservedOrders + " must be at least 0");
+        }
         if (feedIntervalMs < 1 || feedIntervalMs > MAX_FEED_INTERVAL_MS) {
             throw new IllegalArgumentException(
                     "feed_interval_ms = " + feedIntervalMs + " must be from 1 to " + MAX_FEED_INTERVAL_MS);

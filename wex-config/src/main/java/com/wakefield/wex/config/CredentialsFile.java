@@ -4,10 +4,8 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /** credentials.csv: one {@link Account} a row. */
 public final class CredentialsFile {
@@ -19,17 +17,11 @@ public final class CredentialsFile {
 
     public static List<Account> read(Path file) {
         List<Account> accounts = new ArrayList<>();
-        Map<String, Long> lineNumbers = new HashMap<>();
         try (CsvReader csv = CsvReader.open(file, COLUMNS)) {
             while (csv.nextRow()) {
                 Account account = readAccount(csv);
-                String username = account.credentials().username().toLowerCase(Locale.ROOT);
-                for (String key : List.of("session " + account.session(), "username " + username)) {
-                    Long firstLineNumber = lineNumbers.put(key, csv.getLineNumber());
-                    if (firstLineNumber != null) {
-                        throw csv.createError(key + " is already used on line " + firstLineNumber);
-                    }
-                }
+                csv.requireUnique("session " + account.session());
+                csv.requireUnique("username " + account.credentials().username().toLowerCase(Locale.ROOT));
                 accounts.add(account);
             }
         }

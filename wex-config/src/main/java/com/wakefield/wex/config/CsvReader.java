@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
@@ -36,6 +38,7 @@ public final class CsvReader implements AutoCloseable {
     private final CsvHeader header;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
+    private final Map<String, Long> lineNumbersByKey = new HashMap<>();
     private String[] values = {};
 
     private CsvReader(Path file, BufferedReader reader, List<String> requiredColumns) throws IOException {
@@ -121,7 +124,7 @@ public final class CsvReader implements AutoCloseable {
     public long getLong(int column, long min, long max) {
         long value;
         try {
-            value = Long.parseLong(getRequiredText(column));
+            value = parseInteger(getRequiredText(column));
         } catch (NumberFormatException e) {
             throw createRangeError(column, min, max);
         }
@@ -147,6 +150,14 @@ public final class CsvReader implements AutoCloseable {
             return converter.apply(getRequiredText(column));
         } catch (IllegalArgumentException e) {
             throw createError("column " + getColumnName(column) + ": " + e.getMessage());
+        }
+    }
+
+    /** Fails if an earlier row has passed the same {@code key}, such as {@code symbol ACME}. */
+    void requireUnique(String key) {
+        Long firstLineNumber = lineNumbersByKey.put(key, getLineNumber());
+        if (firstLineNumber != null) {
+            throw createError(key + " is already used on line " + firstLineNumber);
         }
     }
 
@@ -180,6 +191,14 @@ public final class CsvReader implements AutoCloseable {
             hasValue = true;
         }
         return hasValue;
+    }
+
+    /**
+     * Accepts {@code 5.0} and {@code 5.00}, as data frames and formatted cells write 5. {@code 5.000} may mean 5000.
+     */
+    private static long parseInteger(String text) {
+        boolean hasZeroFraction = text.endsWith(".0") || text.endsWith(".00");
+        return Long.parseLong(text, 0, hasZeroFraction ? text.lastIndexOf('.') : text.length(), 10);
     }
 
     private String getColumnName(int column) {

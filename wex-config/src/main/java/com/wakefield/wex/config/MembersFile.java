@@ -7,12 +7,10 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.commons.csv.CSVFormat;
 
 /** members.csv: one {@link MemberRules} a row. The file, and every column but {@code member}, is optional. */
 public final class MembersFile {
@@ -45,7 +43,6 @@ public final class MembersFile {
             return members;
         }
         Set<String> knownMembers = accounts.stream().map(Account::member).collect(Collectors.toSet());
-        Map<String, Long> lineNumbers = new HashMap<>();
         try (CsvReader csv = CsvReader.open(file, MEMBER)) {
             csv.rejectOtherColumns(COLUMNS);
             while (csv.nextRow()) {
@@ -53,30 +50,15 @@ public final class MembersFile {
                 if (!knownMembers.contains(rules.member())) {
                     throw csv.createError("member " + rules.member() + " has no account in " + CredentialsFile.NAME);
                 }
-                Long firstLineNumber = lineNumbers.put(rules.member(), csv.getLineNumber());
-                if (firstLineNumber != null) {
-                    throw csv.createError("member " + rules.member() + " is already on line " + firstLineNumber);
-                }
+                csv.requireUnique("member " + rules.member());
                 members.add(rules);
             }
         }
         return members;
     }
 
-    /** Returns the text of a file that holds {@code members}. */
-    public static String format(List<MemberRules> members) {
-        StringBuilder text = new StringBuilder(String.join(",", COLUMNS)).append('\n');
-        for (MemberRules rules : members) {
-            String row = CSVFormat.DEFAULT.format(
-                    rules.member(),
-                    rules.maxOrderQuantity(),
-                    formatNotional(rules.maxOrderNotional()),
-                    rules.maxOrdersPerSecond(),
-                    EnumNames.format(rules.selfTradePrevention()),
-                    rules.cancelOnDisconnectMs());
-            text.append(row).append('\n');
-        }
-        return text.toString();
+    public static void write(Path file, Collection<MemberRules> members) {
+        TextFiles.write(file, CsvText.format(COLUMNS, members, MembersFile::listCells));
     }
 
     public static String formatNotional(long notional) {
@@ -95,6 +77,16 @@ public final class MembersFile {
     /** Converts a name such as {@code cancel-newest}, or throws an {@link IllegalArgumentException}. */
     public static SelfTradePrevention parseSelfTradePrevention(String text) {
         return EnumNames.parse(text, SELF_TRADE_MODES);
+    }
+
+    private static List<?> listCells(MemberRules rules) {
+        return List.of(
+                rules.member(),
+                rules.maxOrderQuantity(),
+                formatNotional(rules.maxOrderNotional()),
+                rules.maxOrdersPerSecond(),
+                EnumNames.format(rules.selfTradePrevention()),
+                rules.cancelOnDisconnectMs());
     }
 
     private static MemberRules readRules(CsvReader csv) {

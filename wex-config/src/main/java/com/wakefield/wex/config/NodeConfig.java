@@ -1,6 +1,9 @@
 package com.wakefield.wex.config;
 
+import static java.util.stream.Collectors.joining;
+
 import com.wakefield.wex.transport.Endpoint;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,8 +19,18 @@ public record NodeConfig(
         String name, NodeKind kind, String host, Map<Service, Integer> ports, int partition, int tier, int generation) {
     public static final int NO_PARTITION = -1;
 
+    private static final int MAX_FORMATTED_NAMES = 12;
+
     public NodeConfig {
         ports = Collections.unmodifiableMap(new TreeMap<>(ports));
+    }
+
+    /** Lists {@code nodes} for a message, which must stay readable if it is about a thousand of them. */
+    public static String formatNames(Collection<NodeConfig> nodes) {
+        String names =
+                nodes.stream().limit(MAX_FORMATTED_NAMES).map(NodeConfig::name).collect(joining(", "));
+        int omittedCount = nodes.size() - MAX_FORMATTED_NAMES;
+        return omittedCount > 0 ? names + " and " + omittedCount + " more" : names;
     }
 
     public boolean isOnLoopback() {

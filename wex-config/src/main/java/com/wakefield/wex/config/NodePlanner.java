@@ -97,6 +97,20 @@ public final class NodePlanner {
         return nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
     }
 
+    /** Returns consecutive ports from {@code firstPort} for the services of the node {@code name}. */
+    public static Map<Service, Integer> assignPorts(String name, NodeKind kind, int firstPort) {
+        Map<Service, Integer> ports = new EnumMap<>(Service.class);
+        for (Service service : kind.getServices()) {
+            int port = firstPort + ports.size();
+            if (port < 1 || port > NodeTables.MAX_PORT) {
+                throw new IllegalArgumentException("node " + name + " would get port " + port + ", outside 1 to "
+                        + NodeTables.MAX_PORT + "; choose another base port");
+            }
+            ports.put(service, port);
+        }
+        return ports;
+    }
+
     private void addFixShards(int firstShard, int shardCount) {
         for (int shard = firstShard; shard < shardCount; shard++) {
             for (int index = 0; index < NodeCounts.REPLICAS_PER_PARTITION; index++) {
@@ -133,16 +147,9 @@ public final class NodePlanner {
     }
 
     private void addNode(String name, NodeKind kind, int partition, int tier) {
-        Map<Service, Integer> ports = new EnumMap<>(Service.class);
-        for (Service service : kind.getServices()) {
-            if (nextPort < 1 || nextPort > NodeTables.MAX_PORT) {
-                throw new IllegalArgumentException("node " + name + " would get port " + nextPort + ", outside 1 to "
-                        + NodeTables.MAX_PORT + "; choose another base port");
-            }
-            ports.put(service, nextPort++);
-        }
-        // The first two relays of a tier provide its redundancy. Further ones must not move onto the order path's
-        // hosts.
+        Map<Service, Integer> ports = assignPorts(name, kind, nextPort);
+        nextPort += ports.size();
+        // A tier's first two relays provide its redundancy. Further ones must stay off the order path's hosts.
         boolean needsOtherHost = kind != NodeKind.RELAY || name.endsWith("-1");
         Host host = Collections.min(
                 hosts,

@@ -88,7 +88,7 @@ final class NodeTables {
         return ports;
     }
 
-    /** Files of version 0.1.0 have no admin ports. Those follow the highest port, so every host derives the same. */
+    /** Older files have no admin ports. Those follow the highest port, so every host derives the same. */
     private static List<NodeConfig> addMissingAdminPorts(List<NodeConfig> nodes) {
         int highestPort = NodePlanner.findHighestPort(nodes);
         List<NodeConfig> completeNodes = new ArrayList<>();

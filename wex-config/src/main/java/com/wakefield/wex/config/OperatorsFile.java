@@ -2,9 +2,8 @@ package com.wakefield.wex.config;
 
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** operators.csv: {@code operator,secret} of each person or program that may use {@code wex admin}. */
 public final class OperatorsFile {
@@ -16,20 +15,19 @@ public final class OperatorsFile {
     private OperatorsFile() {}
 
     public static List<Credentials> read(Path file) {
-        Map<String, Credentials> operatorsByName = new LinkedHashMap<>();
+        List<Credentials> operators = new ArrayList<>();
         try (CsvReader csv = CsvReader.open(file, "operator", "secret")) {
             while (csv.nextRow()) {
                 String name = csv.parseValue(csv.findColumn("operator"), Names::requireValid);
                 String secret = csv.parseValue(csv.findColumn("secret"), Secrets::requireMinLength);
-                if (operatorsByName.put(name, new Credentials(name, secret)) != null) {
-                    throw csv.createError("operator " + name + " is listed twice");
-                }
+                csv.requireUnique("operator " + name);
+                operators.add(new Credentials(name, secret));
             }
         }
-        if (operatorsByName.isEmpty()) {
+        if (operators.isEmpty()) {
             throw new InputException(file, "expected at least one operator");
         }
-        return List.copyOf(operatorsByName.values());
+        return operators;
     }
 
     public static void write(Path file, List<Credentials> operators) {

@@ -5,9 +5,7 @@ import com.wakefield.wex.protocol.Symbols;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -87,13 +85,9 @@ public final class SymbolsFile {
         int weightColumn = csv.findColumn("weight");
         int collarColumn = csv.findColumn("collar_percent");
         List<Listing> listings = new ArrayList<>();
-        Map<String, Long> lineNumbers = new HashMap<>();
         while (csv.nextRow()) {
             String symbol = csv.parseValue(symbolColumn, SymbolsFile::parseSymbol);
-            Long firstLineNumber = lineNumbers.put(symbol, csv.getLineNumber());
-            if (firstLineNumber != null) {
-                throw csv.createError("symbol " + symbol + " is already listed on line " + firstLineNumber);
-            }
+            csv.requireUnique("symbol " + symbol);
             int price = csv.parseValue(priceColumn, SymbolsFile::parseReferencePrice);
             double weight =
                     weightColumn == CsvReader.NO_COLUMN ? 1 : csv.parseValue(weightColumn, SymbolsFile::parseWeight);

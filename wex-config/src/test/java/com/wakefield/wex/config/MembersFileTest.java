@@ -21,12 +21,15 @@ class MembersFileTest {
     Path directory;
 
     @Test
-    void shouldReadWhatItFormats() throws IOException {
+    void shouldReadWhatItWrote() {
         List<MemberRules> members = List.of(
                 new MemberRules("member-1", 5_000, 25_000_005_000L, 200, SelfTradePrevention.CANCEL_OLDEST, 5_000),
                 MemberRules.createDefault("member-2"));
 
-        assertThat(readMembers(MembersFile.format(members))).isEqualTo(members);
+        Path file = directory.resolve(MembersFile.NAME);
+        MembersFile.write(file, members);
+
+        assertThat(MembersFile.read(file, ACCOUNTS)).isEqualTo(members);
     }
 
     @Test
@@ -35,6 +38,13 @@ class MembersFileTest {
                 .isEmpty();
         assertThat(readMembers("Member;Max Order Notional\r\nmember-1;\r\n"))
                 .containsExactly(MemberRules.createDefault("member-1"));
+    }
+
+    @Test
+    void shouldReadAnIntegerWithAZeroFraction() throws IOException {
+        assertThat(readMembers("member,max_order_quantity\nmember-1,500.0\nmember-2,70.00\n"))
+                .extracting(MemberRules::maxOrderQuantity)
+                .containsExactly(500, 70);
     }
 
     @Test
@@ -48,7 +58,8 @@ class MembersFileTest {
             value = {
                 "member,max_quantity member-1,5 | unknown column max_quantity",
                 "member member-9 | member-9 has no account",
-                "member member-1 member-1 | already on line 2",
+                "member member-1 member-1 | already used on line 2",
+                "member,max_order_quantity member-1,5.000 | must be an integer from 0",
                 "member,max_order_quantity member-1,-5 | must be an integer from 0",
                 "member,max_order_notional member-1,1E+06 | must be dollars",
                 "member,self_trade_prevention member-1,yes | must be one of none, cancel-newest"

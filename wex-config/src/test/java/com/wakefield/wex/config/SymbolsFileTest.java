@@ -37,7 +37,7 @@ class SymbolsFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            AAA,2,1         | symbol AAA is already listed on line 3
+            AAA,2,1         | symbol AAA is already used on line 3
             TOOLONGNAME,1,1 | must have 1 to 8 characters
             =1+1,1,1        | must start with a letter or a digit
             B,10.255,1      | in whole cents from 1.00 up

@@ -63,7 +63,7 @@ class ClusterCommandsIT extends SystemTestBase {
 
         assertThat(findNodes(hasField("pid", pid))).singleElement().matches(hasField("role", "down"));
         runWex("cluster stop --dir D");
-        assertThat(findNodes(node -> node.has("pid"))).isEmpty();
+        assertThat(findPids()).isEmpty();
     }
 
     @Test
@@ -77,7 +77,17 @@ class ClusterCommandsIT extends SystemTestBase {
             startWex(START).expectFailure("node gateway-0 exited", ":" + socket.getLocalPort());
         }
 
-        assertThat(findNodes(node -> node.has("pid"))).isEmpty();
+        assertThat(findPids()).isEmpty();
+    }
+
+    @Test
+    void shouldRefuseToStartTheNodesOfSeveralHostsOnThisOne() {
+        TextFiles.write(workingDirectory.resolve("hosts"), "a.invalid\nb.invalid\nc.invalid\n");
+        runWex("cluster plan --hosts hosts --dir planned");
+
+        startWex("cluster start --dir planned").expectFailure("are on 3 hosts; run 'wex node --host HOST' on each");
+
+        assertThat(workingDirectory.resolve("planned/logs")).doesNotExist();
     }
 
     @Test
@@ -110,10 +120,9 @@ class ClusterCommandsIT extends SystemTestBase {
 
         killNodes(findNodes(hasField("kind", "gateway")));
         host.waitWhileRunning(() -> host.readErrors().contains("node gateway-0 exited with status 137"));
-        assertThat(findNodes(node -> node.has("pid"))).hasSize(3);
+        assertThat(findPids()).hasSize(3);
 
         host.getHandle().destroyForcibly();
-        WexProcess.waitUntil(
-                "exit of all nodes", () -> findNodes(node -> node.has("pid")).isEmpty());
+        WexProcess.waitUntil("exit of all nodes", () -> findPids().isEmpty());
     }
 }

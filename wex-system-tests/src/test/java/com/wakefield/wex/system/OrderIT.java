@@ -1,8 +1,12 @@
 package com.wakefield.wex.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.cli.cluster.Launcher;
 import com.wakefield.wex.config.TextFiles;
+import java.io.File;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class OrderIT extends SystemTestBase {
@@ -31,5 +35,19 @@ class OrderIT extends SystemTestBase {
                 .hasSize(10)
                 .containsExactlyInAnyOrderElementsOf(
                         runWex("order reports --dir D").lines().toList());
+    }
+
+    @Test
+    void shouldStopFollowingReportsWhenItsOutputFails() throws IOException, InterruptedException {
+        createCluster("");
+        runWex("order enter --dir D buy 100 ACME 10");
+
+        Process follower = Launcher.createProcessBuilder("order", "reports", "--follow", "--dir=D")
+                .directory(workingDirectory.toFile())
+                .redirectOutput(new File("/dev/full"))
+                .start();
+
+        assertThat(follower.getErrorStream()).asString(UTF_8).contains("cannot write to standard output");
+        assertThat(follower.waitFor()).isOne();
     }
 }

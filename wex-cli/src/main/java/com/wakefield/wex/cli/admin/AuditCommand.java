@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;

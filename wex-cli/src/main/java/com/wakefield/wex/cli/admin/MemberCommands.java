@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;

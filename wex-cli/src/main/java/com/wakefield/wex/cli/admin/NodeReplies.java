@@ -1,8 +1,12 @@
 package com.wakefield.wex.cli.admin;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
 import com.wakefield.wex.config.NodeConfig;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,8 +16,10 @@ import java.util.Map;
  */
 public record NodeReplies<R>(Map<NodeConfig, R> replies, Map<NodeConfig, String> failures) {
     public String describeFailures() {
-        return failures.entrySet().stream()
-                .map(failure -> failure.getKey().name() + ": " + failure.getValue())
+        Map<String, List<NodeConfig>> nodesByCause =
+                failures.keySet().stream().collect(groupingBy(failures::get, LinkedHashMap::new, toList()));
+        return nodesByCause.entrySet().stream()
+                .map(entry -> NodeConfig.formatNames(entry.getValue()) + ": " + entry.getKey())
                 .collect(joining("; "));
     }
 }

@@ -1,7 +1,7 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.cli.history.CsvWriter;
-import com.wakefield.wex.cli.journal.Timestamps;
+import com.wakefield.wex.cli.output.CsvWriter;
+import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.matching.MatchingEngine;
@@ -13,17 +13,19 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's rows of trades.csv. Trades are not stored as such, so this runs a matcher on the journal. */
-final class PartitionTrades extends CsvWriter implements ReportListener {
+final class PartitionTrades implements ReportListener {
     private static final String HEADER = "time,match_id,symbol,symbol_sequence,price,quantity,aggressor_side,"
             + "buy_member,buy_session,buy_order_id,buy_exchange_order_id,"
-            + "sell_member,sell_session,sell_order_id,sell_exchange_order_id\n";
+            + "sell_member,sell_session,sell_order_id,sell_exchange_order_id";
 
     private record Party(int session, long orderId, long exchangeOrderId) {}
 
+    private final CsvWriter csv;
     private final ClusterConfig config;
     private final NodeConfig replica;
     private final Int2ObjectHashMap<String> memberCells = new Int2ObjectHashMap<>();
@@ -32,21 +34,24 @@ final class PartitionTrades extends CsvWriter implements ReportListener {
     private String timeCell = "";
 
     PartitionTrades(Path file, ClusterConfig config, NodeConfig replica) {
-        super(file, replica.partition() == 0 ? HEADER : "");
+        this.csv = new CsvWriter(file, replica.partition() == 0 ? List.of(HEADER.split(",")) : List.of());
         this.config = config;
         this.replica = replica;
-        config.accounts().forEach(account -> memberCells.put(account.session(), formatText(account.member())));
+        config.accounts()
+                .forEach(account -> memberCells.put(account.session(), CsvWriter.formatText(account.member())));
     }
 
     void exportTrades(PartitionStatus status, Duration timeout) {
         long rowCount;
-        try (MatchingEngine engine = new MatchingEngine(this)) {
-            rowCount = writeRows(() -> RemoteJournal.readEntries(
+        try (csv;
+                MatchingEngine engine = new MatchingEngine(this)) {
+            RemoteJournal.readEntries(
                     config,
                     replica,
                     status.position(),
                     timeout,
-                    entry -> engine.onEntry(entry, (timestampNs, input) -> {})));
+                    entry -> engine.onEntry(entry, (timestampNs, input) -> {}));
+            rowCount = csv.commit();
         }
         if (rowCount != status.countTrades()) {
             throw new IllegalStateException("the journal of " + replica.name() + " yields " + rowCount
@@ -67,15 +72,15 @@ final class PartitionTrades extends CsvWriter implements ReportListener {
         }
         boolean isBuy = report.side() == Side.BUY;
         addTime(report.timestampNs());
-        addNumber(report.matchId());
-        addSymbol(report.symbol());
-        addNumber(report.symbolSequence());
-        addOptionalPrice(report.price());
-        addNumber(report.quantity());
-        addSide(isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL);
+        csv.addNumber(report.matchId());
+        csv.addSymbol(report.symbol());
+        csv.addNumber(report.symbolSequence());
+        csv.addOptionalPrice(report.price());
+        csv.addNumber(report.quantity());
+        csv.addSide(isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL);
         addParty(isBuy ? party : firstParty);
         addParty(isBuy ? firstParty : party);
-        endRow();
+        csv.endRow();
         firstParty = null;
     }
 
@@ -84,13 +89,13 @@ final class PartitionTrades extends CsvWriter implements ReportListener {
             lastTimestampNs = timestampNs;
             timeCell = Timestamps.format(timestampNs);
         }
-        addCell(timeCell);
+        csv.addCell(timeCell);
     }
 
     private void addParty(Party party) {
-        addCell(memberCells.getOrDefault(party.session, ""));
-        addNumber(party.session);
-        addNumber(party.orderId);
-        addNumber(party.exchangeOrderId);
+        csv.addCell(memberCells.getOrDefault(party.session, ""));
+        csv.addNumber(party.session);
+        csv.addNumber(party.orderId);
+        csv.addNumber(party.exchangeOrderId);
     }
 }

@@ -6,9 +6,7 @@ import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.MembersFile;
-import com.wakefield.wex.config.TextFiles;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -69,8 +67,7 @@ final class SetLimitsCommand extends AdminSubcommand {
             rowsByMember.put(
                     Accounts.requireMember(config.accounts(), member),
                     limits.applyTo(rowsByMember.getOrDefault(member, MemberRules.createDefault(member))));
-            TextFiles.write(
-                    draft.path().resolve(MembersFile.NAME), MembersFile.format(List.copyOf(rowsByMember.values())));
+            MembersFile.write(draft.path().resolve(MembersFile.NAME), rowsByMember.values());
         });
     }
 }

@@ -39,7 +39,7 @@ public final class BookCommand implements Runnable, FeedListener {
     private CommandSpec spec;
 
     @Mixin
-    private DirectoryOption directory;
+    private DirectoryOption directoryOption;
 
     @Parameters(paramLabel = "SYMBOL", description = "A listed symbol, such as ACME.")
     private String symbol;
@@ -61,7 +61,7 @@ public final class BookCommand implements Runnable, FeedListener {
 
     @Override
     public void run() {
-        ClusterConfig cluster = directory.openDirectory().loadConfig();
+        ClusterConfig cluster = directoryOption.openDirectory().loadConfig();
         Account account = cluster.getAccounts(AccessProtocol.FEED).stream()
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("credentials.csv has no account with protocol feed"));

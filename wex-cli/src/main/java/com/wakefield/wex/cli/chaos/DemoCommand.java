@@ -1,7 +1,6 @@
 package com.wakefield.wex.cli.chaos;
 
 import com.wakefield.wex.cli.cluster.LocalCluster;
-import com.wakefield.wex.cli.cluster.NodeProcess;
 import com.wakefield.wex.cli.load.LoadRun;
 import com.wakefield.wex.cli.load.LoadSummary;
 import com.wakefield.wex.config.ClusterDirectory;
@@ -89,8 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
     /** The trial's nodes have been stopped for the check, and could not have outlived this process anyway. */
     private static void restartDetached(ClusterDirectory directory, PrintWriter progress, PrintWriter output)
             throws InterruptedException {
-        new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node))
-                .startNodes(Trial.READY_TIMEOUT, progress::println);
+        LocalCluster.createDetached(directory).startNodes(Trial.READY_TIMEOUT, progress::println);
         Path path = directory.path();
         output.println("Console:  " + getConsoleUri(directory));
         output.println("Add load: wex load --dir " + path + " --output " + path.resolveSibling("more-load")

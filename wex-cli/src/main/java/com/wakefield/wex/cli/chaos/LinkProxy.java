@@ -10,10 +10,8 @@ import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,22 +52,18 @@ final class LinkProxy implements AutoCloseable {
         List<NodeConfig> nodes = file.nodes().stream()
                 .map(node -> node.equals(client) ? node : addRoutes(client, node))
                 .toList();
-        return new ClusterFile(file.tradingDay(), file.dataRoot(), file.settings(), nodes);
+        return file.withNodes(nodes);
     }
 
     /** Returns {@code server} with the ports at which {@code client} reaches it through this proxy. */
     NodeConfig addRoutes(NodeConfig client, NodeConfig server) {
-        Map<Service, Integer> ports = new EnumMap<>(server.ports());
-        ports.replaceAll(
-                (service, port) -> PROXIED_SERVICES.contains(service) ? openListener(client, server, service) : port);
-        return new NodeConfig(
-                server.name(),
-                server.kind(),
-                server.host(),
-                ports,
-                server.partition(),
-                server.tier(),
-                server.generation());
+        NodeConfig route = server;
+        for (Service service : server.ports().keySet()) {
+            if (PROXIED_SERVICES.contains(service)) {
+                route = route.withPort(service, openListener(client, server, service));
+            }
+        }
+        return route;
     }
 
     void start() {

@@ -7,7 +7,6 @@ import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.JournalSyncer;
@@ -71,8 +70,7 @@ public record CheckInputs(
     }
 
     private static List<ReplicaJournal> findJournals(ClusterDirectory cluster) {
-        return cluster.getNodes().stream()
-                .filter(node -> node.kind() == NodeKind.REPLICA && Files.isDirectory(cluster.getDataDirectory(node)))
+        return cluster.findLocalReplicas().stream()
                 .map(node -> new ReplicaJournal(
                         node.name(),
                         node.partition(),

@@ -26,7 +26,6 @@ public record DetachedNodes(ClusterDirectory directory, List<NodeConfig> nodes) 
 
     /** Starts those that are not running, and waits until all are ready. */
     public void startNodes(Duration timeout) throws InterruptedException {
-        new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node))
-                .startNodes(nodes, timeout, message -> {});
+        LocalCluster.createDetached(directory).startNodes(nodes, timeout, message -> {});
     }
 }

@@ -35,6 +35,11 @@ public final class LocalCluster {
         this.starter = starter;
     }
 
+    /** Returns a cluster whose nodes outlive this process. */
+    public static LocalCluster createDetached(ClusterDirectory directory) {
+        return new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node));
+    }
+
     /**
      * Starts each node that is not running, and waits until all are ready.
      *

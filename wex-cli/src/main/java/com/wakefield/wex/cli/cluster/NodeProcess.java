@@ -49,7 +49,7 @@ public final class NodeProcess {
     }
 
     /** Starts a node in its own session, where signals to this process's group or terminal do not reach it. */
-    public static NodeProcess startDetached(ClusterDirectory directory, NodeConfig node) throws IOException {
+    static NodeProcess startDetached(ClusterDirectory directory, NodeConfig node) throws IOException {
         ProcessBuilder builder = Launcher.createProcessBuilder("node");
         builder.command().add(0, "setsid");
         builder.environment().put(MaintenanceOperations.DETACHED_VARIABLE, "1");

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.cluster;
 
+import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;

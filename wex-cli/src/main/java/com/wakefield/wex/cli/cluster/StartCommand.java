@@ -3,8 +3,9 @@ package com.wakefield.wex.cli.cluster;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.console.Console;
-import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -40,13 +41,15 @@ final class StartCommand implements Callable<Integer> {
     private int timeoutSeconds;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
+        PrintWriter progress = spec.commandLine().getErr();
         boolean isNew = !ClusterDirectory.exists(directoryOption.getPath());
-        ClusterDirectory directory = openOrCreateDirectory();
-        LocalCluster cluster = new LocalCluster(directory, node -> NodeProcess.startDetached(directory, node));
+        ClusterDirectory directory = isNew
+                ? clusterOptions.createLocalCluster(directoryOption.getPath(), ClusterSettings.DEFAULTS)
+                : openDirectory();
+        LocalCluster cluster = LocalCluster.createDetached(directory);
         try {
-            cluster.startNodes(
-                    Duration.ofSeconds(timeoutSeconds), spec.commandLine().getErr()::println);
+            cluster.startNodes(Duration.ofSeconds(timeoutSeconds), progress::println);
         } catch (LocalCluster.NodeFailureException e) {
             // A failed start of a whole cluster leaves nothing behind. Nodes that rejoined a running cluster stay.
             if (cluster.hasStartedAllNodes()) {
@@ -54,24 +57,25 @@ final class StartCommand implements Callable<Integer> {
             }
             throw e;
         }
-        spec.commandLine()
-                .getErr()
-                .println("all " + directory.getNodes().size() + " nodes are ready"
-                        + (isNew ? "; the market is open" : ""));
-        spec.commandLine()
-                .getErr()
-                .println("console: "
-                        + Console.getUri(
-                                directory.getNodes(), directory.clusterFile().tls()));
+        progress.println(
+                "all " + directory.getNodes().size() + " nodes are ready" + (isNew ? "; the market is open" : ""));
+        progress.println("console: "
+                + Console.getUri(directory.getNodes(), directory.clusterFile().tls()));
         return 0;
     }
 
-    private ClusterDirectory openOrCreateDirectory() {
-        if (!ClusterDirectory.exists(directoryOption.getPath())) {
-            return clusterOptions.createLocalCluster(directoryOption.getPath(), ClusterSettings.DEFAULTS);
-        }
+    private ClusterDirectory openDirectory() {
         ClusterDirectory directory =
                 new ConfigStore(directoryOption.getPath()).loadVersion().directory();
+        long hostCount = directory.getNodes().stream()
+                .filter(node -> !node.isOnLoopback())
+                .map(NodeConfig::host)
+                .distinct()
+                .count();
+        if (hostCount > 1) {
+            throw new IllegalArgumentException("the nodes of " + directory.path() + " are on " + hostCount
+                    + " hosts; run 'wex node --host HOST' on each");
+        }
         clusterOptions.requireConsistentWith(directory);
         return directory;
     }

@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;

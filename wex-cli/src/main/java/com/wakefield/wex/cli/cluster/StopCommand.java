@@ -2,7 +2,6 @@ package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -10,7 +9,7 @@ import picocli.CommandLine.Spec;
 
 /** {@code wex cluster stop}. */
 @Command(name = "stop", description = "Stops the cluster's nodes on this machine, and keeps their data.")
-final class StopCommand implements Callable<Integer> {
+final class StopCommand implements Runnable {
     @Spec
     private CommandSpec spec;
 
@@ -18,10 +17,9 @@ final class StopCommand implements Callable<Integer> {
     private DirectoryOption directoryOption;
 
     @Override
-    public Integer call() {
+    public void run() {
         List<ProcessHandle> processes = Processes.findOwners(ClusterDirectory.listPidFiles(directoryOption.getPath()));
         Processes.terminateAll(processes);
         spec.commandLine().getErr().println("stopped " + processes.size() + " nodes");
-        return 0;
     }
 }

@@ -25,7 +25,10 @@ final class ReportsExport extends CsvExport {
     private final Long2ObjectHashMap<Listing> listings = new Long2ObjectHashMap<>();
 
     ReportsExport(Path outputDirectory) {
-        super(outputDirectory.resolve("reports.csv"), HEADER, Predicate.not(HistoryReader::isRequest));
+        super(
+                outputDirectory.resolve("reports.csv"),
+                List.of(HEADER.split(",")),
+                Predicate.not(HistoryReader::isRequest));
     }
 
     @Override
@@ -55,18 +58,18 @@ final class ReportsExport extends CsvExport {
                     new Listing(Symbols.decode(report.symbol()), report.price(), 1, NodeConfig.NO_PARTITION));
         }
         boolean isEvent = report.symbolSequence() != 0;
-        addNumber(report.session());
-        addOptionalEnum(report.reportType());
-        addOptionalNumber(report.orderId());
-        addOptionalNumber(isEvent ? report.previousOrderId() : report.firstOrderId());
-        addSymbol(report.symbol());
-        addOptionalNumber(report.symbolSequence());
-        addSide(report.side());
-        addNumber(report.quantity());
-        addOptionalPrice(report.price());
-        addNumber(report.leavesQuantity());
-        addOptionalNumber(report.matchId());
-        addOptionalEnum(report.reason() == Reason.NONE ? null : report.reason());
-        endRow();
+        csv.addNumber(report.session());
+        csv.addOptionalEnum(report.reportType());
+        csv.addOptionalNumber(report.orderId());
+        csv.addOptionalNumber(isEvent ? report.previousOrderId() : report.firstOrderId());
+        csv.addSymbol(report.symbol());
+        csv.addOptionalNumber(report.symbolSequence());
+        csv.addSide(report.side());
+        csv.addNumber(report.quantity());
+        csv.addOptionalPrice(report.price());
+        csv.addNumber(report.leavesQuantity());
+        csv.addOptionalNumber(report.matchId());
+        csv.addOptionalEnum(report.reason() == Reason.NONE ? null : report.reason());
+        csv.endRow();
     }
 }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.journal;
 
+import com.wakefield.wex.cli.output.BufferedOutput;
+import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Symbols;
@@ -21,10 +23,8 @@ import picocli.CommandLine.Spec;
         description =
                 "Prints one replica's journal, one input per line, after its entry's position, epoch and UTC time.")
 final class DumpCommand implements Runnable {
-    private static final int FLUSH_LENGTH = 64 * 1024;
 
     private final Frame input = new Frame();
-    private final StringBuilder lines = new StringBuilder();
 
     @Spec
     private CommandSpec spec;
@@ -59,36 +59,29 @@ final class DumpCommand implements Runnable {
                     "dump reads one replica; select one of " + disks + " by DATA_DIR or --name");
         }
         InputFormatter formatter = new InputFormatter(session, symbol == null ? Symbols.ALL : Symbols.encode(symbol));
+        BufferedOutput output = new BufferedOutput(spec.commandLine().getOut());
         LogVerifier.Result result = LogVerifier.verifyJournal(
-                disks.get(0), LogSizes.DEFAULTS, limitPosition, entry -> printEntry(entry, formatter));
-        flushLines();
+                disks.get(0), LogSizes.DEFAULTS, limitPosition, entry -> printEntry(entry, formatter, output));
+        output.flush();
         if (result.isDamaged()) {
             throw new IllegalStateException("the journal in " + disks.get(0) + " is " + result);
         }
     }
 
-    private void printEntry(LogRecord entry, InputFormatter formatter) {
+    private void printEntry(LogRecord entry, InputFormatter formatter, BufferedOutput output) {
         if (entry.getPosition() < startPosition) {
             return;
         }
         String prefix = "position=" + entry.getPosition() + " epoch=" + entry.getEpoch() + " time="
                 + Timestamps.format(entry.getTimestampNs()) + " ";
-        Consumer<String> printer = text -> lines.append(prefix).append(text).append('\n');
+        Consumer<String> printer = text -> {
+            output.getBuilder().append(prefix).append(text);
+            output.endLine();
+        };
         if (entry.getPayloadLength() == 0 && session == null && symbol == null) {
             printer.accept("empty");
         }
         entry.forEachInput(
                 input, (timestampNs, frame) -> formatter.formatInput(frame).ifPresent(printer));
-        if (lines.length() >= FLUSH_LENGTH) {
-            flushLines();
-        }
-    }
-
-    private void flushLines() {
-        // The command's writer wraps System.out, which keeps its errors to itself.
-        if (spec.commandLine().getOut().append(lines).checkError() || System.out.checkError()) {
-            throw new IllegalStateException("cannot write to standard output: it is closed or full");
-        }
-        lines.setLength(0);
     }
 }

@@ -26,17 +26,15 @@ final class InputFormatter {
     }
 
     Optional<String> formatInput(Frame input) {
-        return switch (input.getType()) {
-            case OrderInputDecoder.TEMPLATE_ID ->
-                Optional.of(input.decode(orderDecoder))
-                        .filter(order -> matchesSession(order.session())
-                                && matchesSymbol(order.request().symbol()))
-                        .map(InputFormatter::formatOrder);
-            default ->
-                Optional.of(ControlInputText.describeInput(input))
-                        .filter(this::matchesFilter)
-                        .map(ControlInputText::text);
-        };
+        if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
+            return Optional.of(input.decode(orderDecoder))
+                    .filter(order -> matchesSession(order.session())
+                            && matchesSymbol(order.request().symbol()))
+                    .map(InputFormatter::formatOrder);
+        }
+        return Optional.of(ControlInputText.describeInput(input))
+                .filter(this::matchesFilter)
+                .map(ControlInputText::text);
     }
 
     private boolean matchesFilter(ControlInputText input) {

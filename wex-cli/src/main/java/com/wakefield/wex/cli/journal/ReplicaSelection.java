@@ -2,7 +2,6 @@ package com.wakefield.wex.cli.journal;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.transport.Disk;
@@ -41,10 +40,8 @@ final class ReplicaSelection {
         if (nodeName != null) {
             return List.of(cluster.getDataDirectory(cluster.clusterFile().getNode(nodeName)));
         }
-        List<Path> paths = cluster.getNodes().stream()
-                .filter(node -> node.kind() == NodeKind.REPLICA)
+        List<Path> paths = cluster.findLocalReplicas().stream()
                 .map(cluster::getDataDirectory)
-                .filter(Files::isDirectory)
                 .toList();
         if (paths.isEmpty()) {
             throw new InputException(cluster.path(), "no replica has a data directory on this host");

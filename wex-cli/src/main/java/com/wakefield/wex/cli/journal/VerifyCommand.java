@@ -26,9 +26,14 @@ final class VerifyCommand implements Runnable {
     public void run() {
         PrintWriter output = spec.commandLine().getOut();
         List<String> damagedSubjects = new ArrayList<>();
-        for (Disk disk : selection.openDisks()) {
+        List<Disk> disks = selection.openDisks();
+        List<List<StorageVerifier.Finding>> findingsPerDisk = disks.parallelStream()
+                .map(disk -> StorageVerifier.verifyDirectory(disk, LogSizes.DEFAULTS))
+                .toList();
+        for (int index = 0; index < disks.size(); index++) {
+            Disk disk = disks.get(index);
             output.println(disk);
-            for (StorageVerifier.Finding finding : StorageVerifier.verifyDirectory(disk, LogSizes.DEFAULTS)) {
+            for (StorageVerifier.Finding finding : findingsPerDisk.get(index)) {
                 output.println("  " + finding.subject() + ": " + finding.description());
                 if (finding.damaged()) {
                     damagedSubjects.add(finding.subject() + " in " + disk);

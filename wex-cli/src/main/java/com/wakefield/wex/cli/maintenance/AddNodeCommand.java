@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.maintenance;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.EnumNames;
@@ -7,11 +9,8 @@ import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.config.Service;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -81,14 +80,14 @@ public final class AddNodeCommand extends TopologyCommand {
                     "a publisher requires --partition, and no other kind takes it; only a relay takes --tier");
         }
         int lastTier = nodes.stream().mapToInt(NodeConfig::tier).reduce(1, Math::max);
-        int relayTier = tier == null ? lastTier : tier;
         return new NodeConfig(
                 name,
                 kind,
                 chooseHost(nodes),
-                assignPorts(kind, nodes),
+                NodePlanner.assignPorts(
+                        name, kind, requireNonNullElse(basePort, NodePlanner.findHighestPort(nodes) + 1)),
                 partition,
-                kind == NodeKind.RELAY ? relayTier : 0,
+                kind == NodeKind.RELAY ? requireNonNullElse(tier, lastTier) : 0,
                 1);
     }
 
@@ -100,14 +99,5 @@ public final class AddNodeCommand extends TopologyCommand {
             throw new IllegalArgumentException("--host is required, because the cluster has several hosts");
         }
         return nodes.get(0).host();
-    }
-
-    private Map<Service, Integer> assignPorts(NodeKind kind, List<NodeConfig> nodes) {
-        int port = basePort == null ? NodePlanner.findHighestPort(nodes) + 1 : basePort;
-        Map<Service, Integer> ports = new EnumMap<>(Service.class);
-        for (Service service : kind.getServices()) {
-            ports.put(service, port++);
-        }
-        return ports;
     }
 }

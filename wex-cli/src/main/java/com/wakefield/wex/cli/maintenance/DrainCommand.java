@@ -25,7 +25,7 @@ public final class DrainCommand extends AdminSubcommand {
 
     @Override
     protected void runCommand(AdminClient client) throws InterruptedException {
-        ClusterConfig config = client.getDirectory().loadConfig();
+        ClusterConfig config = client.getConfig();
         NodeControl control = new NodeControl(client);
         List<NodeConfig> selected = selection.selectNodes(client.getDirectory().clusterFile());
         for (NodeConfig node : selected) {

@@ -18,7 +18,7 @@ public final class HandoverCommand extends AdminSubcommand {
 
     @Override
     protected void runCommand(AdminClient client) throws InterruptedException {
-        ClusterConfig config = client.getDirectory().loadConfig();
+        ClusterConfig config = client.getConfig();
         NodeControl control = new NodeControl(client);
         List<NodeConfig> selected = selection.selectNodes(client.getDirectory().clusterFile());
         List<NodeConfig> primaries = control.findNodes(selected, state -> state.role() == Role.PRIMARY);

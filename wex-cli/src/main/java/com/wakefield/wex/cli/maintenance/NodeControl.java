@@ -1,7 +1,5 @@
 package com.wakefield.wex.cli.maintenance;
 
-import static java.util.stream.Collectors.joining;
-
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
@@ -12,7 +10,6 @@ import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -25,10 +22,6 @@ final class NodeControl {
 
     NodeControl(AdminClient client) {
         this.client = client;
-    }
-
-    static String formatNames(Collection<NodeConfig> nodes) {
-        return nodes.stream().map(NodeConfig::name).collect(joining(", "));
     }
 
     /** Returns the reply of each of {@code nodes}, or throws an {@link OperationException} if one has none. */
@@ -56,7 +49,7 @@ final class NodeControl {
         while (!remaining.isEmpty()) {
             if (System.nanoTime() > deadlineNs) {
                 throw new IllegalStateException(
-                        formatNames(remaining) + ": after " + timeout.toSeconds() + " s, " + failure);
+                        NodeConfig.formatNames(remaining) + ": after " + timeout.toSeconds() + " s, " + failure);
             }
             Thread.sleep(POLL_INTERVAL_MS);
             remaining.removeAll(findNodes(remaining, condition));

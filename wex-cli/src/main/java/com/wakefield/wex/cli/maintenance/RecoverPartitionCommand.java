@@ -61,7 +61,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             startPartition(replicas, directories);
         } else if (!primaries.isEmpty()) {
             throw new IllegalStateException(
-                    "partition " + partition + " is not halted: its primary is " + NodeControl.formatNames(primaries));
+                    "partition " + partition + " is not halted: its primary is " + NodeConfig.formatNames(primaries));
         } else if (plan == null) {
             printReport(client, directories);
         } else if (replicas.stream().noneMatch(replica -> replica.name().equals(plan.sourceName()))) {
@@ -86,7 +86,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 .filter(replica -> isSingleHost || Files.isDirectory(root.resolve(replica.name())))
                 .toList();
         if (localReplicas.isEmpty()) {
-            throw new IllegalArgumentException(root + " has no data directory of " + NodeControl.formatNames(replicas)
+            throw new IllegalArgumentException(root + " has no data directory of " + NodeConfig.formatNames(replicas)
                     + "; run the command on their hosts, with the --data-root of 'wex node'");
         }
         return new ReplicaDirectories(root, localReplicas);
@@ -135,8 +135,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 && directories.replicas().equals(replicas)
                 && replicas.stream().allMatch(NodeConfig::isOnLoopback);
         if (!isLocalCluster) {
-            printProgress(
-                    "once each of their hosts has the same --confirm, start " + NodeControl.formatNames(replicas));
+            printProgress("once each of their hosts has the same --confirm, start " + NodeConfig.formatNames(replicas));
             return;
         }
         for (NodeKind kind : List.of(NodeKind.REPLICA, NodeKind.PUBLISHER, NodeKind.GATEWAY)) {

@@ -4,7 +4,7 @@ import static java.util.Comparator.comparing;
 
 import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.cli.admin.NodeReplies;
-import com.wakefield.wex.cli.cluster.TextTable;
+import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Recoveries;

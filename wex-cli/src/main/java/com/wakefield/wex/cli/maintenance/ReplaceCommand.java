@@ -33,7 +33,7 @@ public final class ReplaceCommand extends TopologyCommand {
         List<NodeConfig> running = new NodeControl(client).findNodes(selected, state -> true);
         if (!running.isEmpty()) {
             throw new IllegalStateException(
-                    "stop " + NodeControl.formatNames(running) + " first: only a node that is down can be replaced");
+                    "stop " + NodeConfig.formatNames(running) + " first: only a node that is down can be replaced");
         }
         selected.stream()
                 .filter(node -> node.kind().isReplicated())

@@ -44,12 +44,12 @@ public final class RestartCommand extends AdminSubcommand {
 
     @Override
     protected void runCommand(AdminClient client) throws InterruptedException {
-        ClusterConfig config = client.getDirectory().loadConfig();
+        ClusterConfig config = client.getConfig();
         NodeControl control = new NodeControl(client);
         List<NodeConfig> selected = selection.selectOrAll(client.getDirectory().clusterFile());
         for (List<NodeConfig> step : planSteps(config, control.callAll(selected, MaintenanceOperations.STATE))) {
             waitForReplicaSets(config, control, step, client.getTimeout());
-            printProgress("restarting " + NodeControl.formatNames(step));
+            printProgress("restarting " + NodeConfig.formatNames(step));
             restartNodes(client, control, step);
         }
         printProgress("restarted " + selected.size() + " nodes");

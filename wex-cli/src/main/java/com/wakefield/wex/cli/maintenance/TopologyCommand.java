@@ -37,12 +37,12 @@ public abstract class TopologyCommand extends AdminSubcommand {
                 names.stream().map(directory.clusterFile()::getNode).toList();
         if (nodes.stream().allMatch(NodeConfig::isOnLoopback)) {
             new DetachedNodes(directory, nodes).startNodes(startTimeout.getTimeout());
-            printProgress("started " + NodeControl.formatNames(nodes));
+            printProgress("started " + NodeConfig.formatNames(nodes));
         } else {
             nodes.stream()
                     .collect(groupingBy(NodeConfig::host))
                     .forEach((host, hostNodes) -> printProgress("copy " + directory.path() + " to " + host
-                            + ", and start " + NodeControl.formatNames(hostNodes) + " there with 'wex node'"));
+                            + ", and start " + NodeConfig.formatNames(hostNodes) + " there with 'wex node'"));
         }
     }
 }

@@ -32,6 +32,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     /** Fills follow an order's answer with no end marker, so a command waits for this much silence. */
     private static final long LINGER_NS = MILLISECONDS.toNanos(100);
 
+    private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(10);
+
     private static final Set<ReportType> ACKNOWLEDGEMENTS =
             Set.of(ReportType.ACCEPTED, ReportType.REPLACED, ReportType.CANCELED, ReportType.MASS_CANCELED);
 
@@ -75,15 +77,15 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         waitUntil(() -> !pendingReplayCounts.isEmpty(), "no request was sent: no partition answered the login");
         request.accept(session);
         waitUntil(() -> session.getUnansweredCount() == 0, "the request may still take effect, but got no answer");
-        loop.runUntil(() -> loop.getNowNs() - lastProgressNs > LINGER_NS, 0);
+        runLoopUntil(() -> loop.getNowNs() - lastProgressNs > LINGER_NS);
         if (!acknowledged) {
             throw new IllegalStateException("the exchange answered " + lastAnswer);
         }
     }
 
-    /** Runs until the reader of the output goes away. */
+    /** Runs until the output is closed, and then throws an IllegalStateException. */
     void followReports() {
-        loop.runUntil(printer::isOutputClosed, 0);
+        runLoopUntil(() -> false);
     }
 
     @Override
@@ -114,6 +116,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     public void close() {
         session.close();
         loop.close();
+        printer.flush();
     }
 
     private static long countReportedSessions(ClusterConfig config, Account account) {
@@ -125,8 +128,15 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
                 .count();
     }
 
+    private void runLoopUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            loop.runOnce(MAX_WAIT_NS);
+            printer.flush();
+        }
+    }
+
     private void waitUntil(BooleanSupplier condition, String failure) {
-        loop.runUntil(() -> condition.getAsBoolean() || loop.getNowNs() - lastProgressNs > timeout.toNanos(), 0);
+        runLoopUntil(() -> condition.getAsBoolean() || loop.getNowNs() - lastProgressNs > timeout.toNanos());
         if (!condition.getAsBoolean()) {
             throw new IllegalStateException(failure + " within " + timeout.toSeconds() + " s" + disconnectDetail);
         }

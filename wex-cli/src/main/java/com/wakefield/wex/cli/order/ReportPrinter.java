@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.order;
 
+import com.wakefield.wex.cli.output.BufferedOutput;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -11,15 +12,18 @@ import java.io.PrintWriter;
 
 /** Prints a report as one line: its type, then {@code key=value} for each field that applies. */
 final class ReportPrinter {
-    private final PrintWriter output;
+    private final BufferedOutput output;
 
-    ReportPrinter(PrintWriter output) {
-        this.output = output;
+    ReportPrinter(PrintWriter writer) {
+        output = new BufferedOutput(writer);
     }
 
     void printReport(ReportDecoder report) {
         boolean isBookEvent = report.symbolSequence() != 0;
-        output.print(EnumNames.format(report.reportType()) + " session=" + report.session());
+        output.getBuilder()
+                .append(EnumNames.format(report.reportType()))
+                .append(" session=")
+                .append(report.session());
         printField(report.orderId() != 0, "order_id", report.orderId());
         printField(
                 report.firstOrderId() != 0 && report.firstOrderId() != report.orderId(),
@@ -38,16 +42,16 @@ final class ReportPrinter {
                 report.partition());
         printField(report.reportType() == ReportType.NOTICE, "last_surviving_report", report.previousOrderId());
         printField(report.reason() != Reason.NONE, "reason", EnumNames.format(report.reason()));
-        output.println();
+        output.endLine();
     }
 
-    boolean isOutputClosed() {
-        return output.checkError();
+    void flush() {
+        output.flush();
     }
 
     private void printField(boolean applies, String key, Object value) {
         if (applies) {
-            output.print(" " + key + "=" + value);
+            output.getBuilder().append(' ').append(key).append('=').append(value);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.workload;
 
+import com.wakefield.wex.cli.output.CsvWriter;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.protocol.MarketRules;
@@ -9,8 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,8 +21,6 @@ import picocli.CommandLine.Spec;
         name = "from-itch",
         description = "Turns a Nasdaq ITCH 5.0 file into a workload. Executions become IOC orders.")
 final class FromItchCommand implements Callable<Integer> {
-    private static final CSVFormat CSV_FORMAT =
-            CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
 
     @Spec
     private CommandSpec spec;
@@ -73,8 +70,10 @@ final class FromItchCommand implements Callable<Integer> {
 
     private void writeWorkload(ItchReader itch) throws IOException {
         Files.createDirectories(outputDirectory);
-        try (CSVPrinter orderRows = createPrinter(OrdersReader.FILE_NAME);
-                CSVPrinter executionRows = createPrinter(ExecutionComparison.FILE_NAME)) {
+        try (CsvWriter orderRows =
+                        new CsvWriter(outputDirectory.resolve(OrdersReader.FILE_NAME), OrdersReader.COLUMNS);
+                CsvWriter executionRows = new CsvWriter(
+                        outputDirectory.resolve(ExecutionComparison.FILE_NAME), ExecutionComparison.COLUMNS)) {
             ItchConverter converter =
                     new ItchConverter(itch, orderRows, executionRows, sessionCount, cancelsRepricedExecutions);
             converter.convertMessages();
@@ -82,15 +81,13 @@ final class FromItchCommand implements Callable<Integer> {
                 throw new InputException(itchFile, "there is no Add Order message");
             }
             SymbolsFile.write(outputDirectory.resolve(SymbolsFile.NAME), converter.getListings());
+            executionRows.commit();
+            orderRows.commit();
             spec.commandLine()
                     .getOut()
                     .println("wrote " + converter.getRowCount() + " rows in "
                             + converter.getListings().size() + " symbols; skipped " + converter.getSkippedCount()
                             + " messages about unknown orders");
         }
-    }
-
-    private CSVPrinter createPrinter(String fileName) throws IOException {
-        return new CSVPrinter(Files.newBufferedWriter(outputDirectory.resolve(fileName)), CSV_FORMAT);
     }
 }

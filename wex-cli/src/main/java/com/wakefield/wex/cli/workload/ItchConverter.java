@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.workload;
 
+import com.wakefield.wex.cli.output.CsvWriter;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Prices;
@@ -8,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.apache.commons.csv.CSVPrinter;
 
 /**
  * Turns the changes of Nasdaq's displayed books into the requests that cause them. Each symbol gets one session, so
@@ -16,10 +16,12 @@ import org.apache.commons.csv.CSVPrinter;
  */
 final class ItchConverter {
     private static final int NANOS_PER_MICRO = 1_000;
+    private static final long NO_ORDER_ID = 0;
+    private static final int TERM_COLUMN_COUNT = 4;
 
     private final ItchReader itch;
-    private final CSVPrinter orderRows;
-    private final CSVPrinter executionRows;
+    private final CsvWriter orderRows;
+    private final CsvWriter executionRows;
     private final boolean cancelsRepricedExecutions;
     private final long[] lastOrderIds;
     private final List<Stock> stocks = new ArrayList<>();
@@ -31,6 +33,7 @@ final class ItchConverter {
 
     private static final class Stock {
         private final String symbol;
+        private final String symbolCell;
         private final int session;
         private int referencePrice;
         private boolean hasTraded;
@@ -38,6 +41,7 @@ final class ItchConverter {
 
         Stock(String symbol, int session, int referencePrice) {
             this.symbol = symbol;
+            this.symbolCell = CsvWriter.formatText(symbol);
             this.session = session;
             this.referencePrice = referencePrice;
         }
@@ -47,8 +51,8 @@ final class ItchConverter {
 
     ItchConverter(
             ItchReader itch,
-            CSVPrinter orderRows,
-            CSVPrinter executionRows,
+            CsvWriter orderRows,
+            CsvWriter executionRows,
             int sessionCount,
             boolean cancelsRepricedExecutions) {
         this.itch = itch;
@@ -59,8 +63,6 @@ final class ItchConverter {
     }
 
     void convertMessages() throws IOException {
-        orderRows.printRecord(OrdersReader.COLUMNS);
-        executionRows.printRecord(ExecutionComparison.COLUMNS);
         while (itch.readMessage()) {
             switch (itch.getType()) {
                 case 'A', 'F' -> addOrder(itch.getOrderReference(), findOrAddStock(), itch.isBuy());
@@ -103,12 +105,12 @@ final class ItchConverter {
         return stock;
     }
 
-    private void addOrder(long reference, Stock stock, boolean isBuy) throws IOException {
+    private void addOrder(long reference, Stock stock, boolean isBuy) {
         long orderId = writeEnter(stock, isBuy, itch.getPrice(), "day");
         ordersByReference.put(reference, new Order(stock, orderId, isBuy, itch.getPrice(), itch.getShares(), 0));
     }
 
-    private void changeOrder() throws IOException {
+    private void changeOrder() {
         Order order = ordersByReference.remove(itch.getOrderReference());
         char type = itch.getType();
         if (order == null) {
@@ -126,10 +128,15 @@ final class ItchConverter {
         }
     }
 
-    private void executeShares(Order order) throws IOException {
+    private void executeShares(Order order) {
         Stock stock = order.stock;
         long orderId = writeEnter(stock, !order.isBuy, order.price, "ioc");
-        executionRows.printRecord(stock.session, orderId, order.firstId, itch.getShares(), Prices.format(order.price));
+        executionRows.addNumber(stock.session);
+        executionRows.addNumber(orderId);
+        executionRows.addNumber(order.firstId);
+        executionRows.addNumber(itch.getShares());
+        executionRows.addCell(Prices.format(order.price));
+        executionRows.endRow();
         if (!stock.hasTraded) {
             stock.hasTraded = true;
             stock.referencePrice = order.price;
@@ -137,21 +144,14 @@ final class ItchConverter {
         keepRemainder(order, order.executedShares + itch.getShares());
     }
 
-    private void cancelShares(Order order) throws IOException {
+    private void cancelShares(Order order) {
         if (itch.getShares() >= order.openShares) {
             writeCancel(order);
             return;
         }
         int totalShares = order.executedShares + order.openShares - itch.getShares();
-        startRow(order.stock, "replace");
-        orderRows.printRecord(
-                assignOrderId(order.stock),
-                order.firstId,
-                order.stock.symbol,
-                formatSide(order.isBuy),
-                totalShares,
-                Prices.format(order.price),
-                "day");
+        startRow(order.stock, "replace", assignOrderId(order.stock), order.firstId);
+        endRowWithTerms(order.isBuy, totalShares, order.price, "day");
         keepRemainder(order, order.executedShares);
     }
 
@@ -164,35 +164,44 @@ final class ItchConverter {
         }
     }
 
-    private long writeEnter(Stock stock, boolean isBuy, int price, String timeInForce) throws IOException {
+    private long writeEnter(Stock stock, boolean isBuy, int price, String timeInForce) {
         long orderId = assignOrderId(stock);
-        startRow(stock, "enter");
-        orderRows.printRecord(
-                orderId, "", stock.symbol, formatSide(isBuy), itch.getShares(), Prices.format(price), timeInForce);
+        startRow(stock, "enter", orderId, NO_ORDER_ID);
+        endRowWithTerms(isBuy, itch.getShares(), price, timeInForce);
         return orderId;
     }
 
-    private void writeCancel(Order order) throws IOException {
-        startRow(order.stock, "cancel");
-        orderRows.printRecord("", order.firstId, order.stock.symbol, "", "", "", "");
+    private void writeCancel(Order order) {
+        startRow(order.stock, "cancel", NO_ORDER_ID, order.firstId);
+        for (int column = 0; column < TERM_COLUMN_COUNT; column++) {
+            orderRows.addCell("");
+        }
+        orderRows.endRow();
     }
 
-    private void startRow(Stock stock, String action) throws IOException {
+    private void startRow(Stock stock, String action, long orderId, long targetOrderId) {
         if (firstTimestampNs < 0) {
             firstTimestampNs = itch.getTimestampNs();
         }
         timeUs = Math.max(timeUs, (itch.getTimestampNs() - firstTimestampNs) / NANOS_PER_MICRO);
         stock.rowCount++;
-        orderRows.print(timeUs);
-        orderRows.print(stock.session);
-        orderRows.print(action);
+        orderRows.addNumber(timeUs);
+        orderRows.addNumber(stock.session);
+        orderRows.addCell(action);
+        orderRows.addOptionalNumber(orderId);
+        orderRows.addOptionalNumber(targetOrderId);
+        orderRows.addCell(stock.symbolCell);
+    }
+
+    private void endRowWithTerms(boolean isBuy, int quantity, int price, String timeInForce) {
+        orderRows.addCell(isBuy ? "buy" : "sell");
+        orderRows.addNumber(quantity);
+        orderRows.addCell(Prices.format(price));
+        orderRows.addCell(timeInForce);
+        orderRows.endRow();
     }
 
     private long assignOrderId(Stock stock) {
         return ++lastOrderIds[stock.session - 1];
-    }
-
-    private static String formatSide(boolean isBuy) {
-        return isBuy ? "buy" : "sell";
     }
 }

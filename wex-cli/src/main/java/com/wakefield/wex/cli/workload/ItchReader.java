@@ -40,7 +40,9 @@ final class ItchReader implements Closeable {
             boolean isGzip = (stream.read() | (stream.read() << Byte.SIZE)) == GZIPInputStream.GZIP_MAGIC;
             stream.reset();
             input = new DataInputStream(
-                    isGzip ? new BufferedInputStream(new GZIPInputStream(stream), BUFFER_LENGTH) : stream);
+                    isGzip
+                            ? new BufferedInputStream(new GZIPInputStream(stream, BUFFER_LENGTH), BUFFER_LENGTH)
+                            : stream);
         } catch (IOException e) {
             stream.close();
             throw new IOException(file + ": cannot read the header: " + e, e);

@@ -22,7 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class OrdersReader implements AutoCloseable {
     public static final String FILE_NAME = "orders.csv";
 
-    static final List<String> COLUMNS = List.of(
+    public static final List<String> COLUMNS = List.of(
             "time_us",
             "session",
             "action",

@@ -1,4 +1,4 @@
-package com.wakefield.wex.cli.journal;
+package com.wakefield.wex.cli.output;
 
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -1,4 +1,4 @@
-package com.wakefield.wex.cli.history;
+package com.wakefield.wex.cli.output;
 
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -10,75 +10,83 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Streams rows to a CSV file, which appears only once it is complete. */
-public abstract class CsvWriter {
+/** Streams millions of rows to a CSV file, which appears only once {@link #commit} has completed it. */
+public final class CsvWriter implements AutoCloseable {
     private static final int FLUSH_LENGTH = 256 * 1024;
     private static final String FORMULA_CHARACTERS = "=+-@";
 
     private final Path file;
+    private final Path temporaryFile;
+    private final Writer writer;
     private final StringBuilder text = new StringBuilder();
     private final Long2ObjectHashMap<String> symbolCells = new Long2ObjectHashMap<>();
     private final Map<Enum<?>, String> enumCells = new HashMap<>();
-    private Writer writer = Writer.nullWriter();
     private long rowCount;
 
-    /** {@code headerLine} includes its line end, and may be empty. */
-    protected CsvWriter(Path file, String headerLine) {
+    /** Starts the file with a header row, unless {@code columnNames} is empty. */
+    public CsvWriter(Path file, List<String> columnNames) {
         this.file = file;
-        text.append(headerLine);
-    }
-
-    final Path getFile() {
-        return file;
-    }
-
-    /** Writes the file with the rows that {@code producer} adds, and returns their count. */
-    protected final long writeRows(Runnable producer) {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        this.temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try {
-            try (Writer fileWriter = Files.newBufferedWriter(temporaryFile)) {
-                writer = fileWriter;
-                producer.run();
-                flushText();
-            }
+            writer = Files.newBufferedWriter(temporaryFile);
+        } catch (IOException e) {
+            throw createWriteException(e);
+        }
+        if (!columnNames.isEmpty()) {
+            text.append(String.join(",", columnNames)).append('\n');
+        }
+    }
+
+    /** Completes the file, and returns its row count without the header. */
+    public long commit() {
+        flushText();
+        try {
+            writer.close();
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             return rowCount;
         } catch (IOException e) {
             throw createWriteException(e);
-        } finally {
-            IoUtil.deleteIfExists(temporaryFile.toFile());
         }
     }
 
+    /** Discards the rows unless they are committed. */
+    @Override
+    public void close() {
+        CloseHelper.quietClose(writer);
+        IoUtil.deleteIfExists(temporaryFile.toFile());
+    }
+
     /** Adds a cell that needs no quoting, or that {@link #formatText} has returned. */
-    protected final void addCell(String cell) {
+    public void addCell(String cell) {
         text.append(cell).append(',');
     }
 
-    protected final void addNumber(long value) {
+    public void addNumber(long value) {
         text.append(value).append(',');
     }
 
     /** Adds an ID, sequence or quantity for which 0 means none. */
-    protected final void addOptionalNumber(long value) {
+    public void addOptionalNumber(long value) {
         if (value != 0) {
             text.append(value);
         }
         text.append(',');
     }
 
-    protected final void addOptionalPrice(int price) {
+    public void addOptionalPrice(int price) {
         text.append(price == 0 ? "" : Prices.format(price)).append(',');
     }
 
-    protected final void addOptionalEnum(@Nullable Enum<?> constant) {
+    public void addOptionalEnum(@Nullable Enum<?> constant) {
         text.append(
                         constant == null
                                 ? ""
@@ -87,11 +95,11 @@ public abstract class CsvWriter {
                 .append(',');
     }
 
-    protected final void addSide(Side side) {
+    public void addSide(Side side) {
         addOptionalEnum(side == Side.NONE ? null : side);
     }
 
-    protected final void addSymbol(long symbol) {
+    public void addSymbol(long symbol) {
         text.append(
                         symbol == Symbols.ALL
                                 ? ""
@@ -99,7 +107,7 @@ public abstract class CsvWriter {
                 .append(',');
     }
 
-    protected final void endRow() {
+    public void endRow() {
         text.setCharAt(text.length() - 1, '\n');
         rowCount++;
         if (text.length() >= FLUSH_LENGTH) {
@@ -108,7 +116,7 @@ public abstract class CsvWriter {
     }
 
     /** Returns a non-empty {@code name} as a cell. An apostrophe keeps a spreadsheet from evaluating it. */
-    protected static String formatText(String name) {
+    public static String formatText(String name) {
         return CSVFormat.DEFAULT.format(FORMULA_CHARACTERS.indexOf(name.charAt(0)) < 0 ? name : "'" + name);
     }
 

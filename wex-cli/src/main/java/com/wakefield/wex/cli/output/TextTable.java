@@ -1,4 +1,4 @@
-package com.wakefield.wex.cli.cluster;
+package com.wakefield.wex.cli.output;
 
 import java.io.PrintWriter;
 import java.util.ArrayList;
