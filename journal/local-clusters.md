@@ -56,3 +56,28 @@ since it needs a different collector from the load generator.
 A subscriber that resumes reading while its only relay is dead cannot be current within a second. The campaign therefore uses
 slow but not stalling subscribers, ends its faults before the peak ends, and judges catch-up only if the cluster was ready
 by then. It says so when it was not. Every other promise is always judged.
+
+## Commands on large inputs
+
+Each command was timed on four CPUs that a test suite kept busy, so only large differences mean anything. Single runs unless a
+range is given.
+
+| Command | Small input | Large input |
+|---|---|---|
+| `cluster plan`; `cluster status` with all nodes down | 3 hosts: 1.2 s; 0.9 s | 1,003 nodes: 2.2 s; 2.1 s |
+| `order enter`, `book`, `admin status` | | 4,000 symbols and 2,400 sessions: 0.9-1.4 s |
+| `admin add-member`; `admin set-collar --market` | | The same: 3.8 s; 3.0 s |
+| `admin close`; `admin next-day`; `history export`; `check` | | 4.5 million requests: 4.1 s; 5.8 s; 5.5 s; 14 s |
+| `journal dump` | | 2.1 million inputs: 3.9 s |
+
+Three were changed, each timed alternately three times. The first two gave the same output as before.
+
+| Command | Cause | Before | After |
+|---|---|---|---|
+| `order reports`, 2.15 million | One write per line | 12.6-16.0 s | 6.7-7.6 s |
+| | No optimizing compiler | | 4.0-5.1 s |
+| `workload from-itch`, 9.7 million rows | Commons CSV's printer, replaced by the exports' writer | 18.9-22.1 s | 6.0-10.3 s |
+| `journal verify`, six replicas | One replica at a time | 2.8-4.4 s | 1.8, 2.1 and 5.4 s |
+
+The exercise also found that `order reports --follow | head` never ended, and that an error about 300 replicas was one line of 10 kB.
+`journal dump --from` still reads from the journal's start, because it verifies the chain of checksums.
