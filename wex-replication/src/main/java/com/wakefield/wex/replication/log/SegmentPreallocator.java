@@ -7,14 +7,14 @@ import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 
 /**
- * Prepares the journal's next segment in the background. Appends then allocate neither disk blocks nor page cache, and
- * a sync has no metadata to write. It recycles the raw file of a compressed segment, whose old records are invalid at
- * any other position, or else fills a new file with zeros.
+ * Prepares the journal's next segment in the background, so that appends neither create a file nor allocate page cache.
+ * It recycles the raw file of a compressed segment, whose old records are invalid at any other position, or else
+ * creates a sparse file. Filling that with zeros would double the journal's writes; see journal/disk-writes.md.
  */
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
     private static final String RECYCLED_FILE_NAME = "recycled-segment.tmp";
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
+    private static final int READ_LENGTH = 64 * 1024;
 
     private final Disk disk;
     private final SegmentDirectory directory;
@@ -31,7 +31,7 @@ final class SegmentPreallocator {
         // A power loss can undo the renaming of a spare file that entries were then written to.
         disk.delete(SPARE_FILE_NAME);
         if (isMissing(endPosition)) {
-            writeSpareFile();
+            prepareSpareFile();
             renameSpareFile(endPosition);
         }
         onAppended(endPosition);
@@ -49,7 +49,7 @@ final class SegmentPreallocator {
         if (endPosition >= nextCheckPosition) {
             nextCheckPosition = Long.MAX_VALUE;
             worker.execute(() -> evictSegmentsBefore(directory.getSegmentPosition(newEndPosition)));
-            worker.execute(this::writeSpareFile, this::onSpareFileWritten);
+            worker.execute(this::prepareSpareFile, this::onSpareFilePrepared);
         }
     }
 
@@ -62,34 +62,34 @@ final class SegmentPreallocator {
                 .forEach(disk::evictFromCache);
     }
 
-    private void writeSpareFile() {
+    private void prepareSpareFile() {
         if (disk.exists(RECYCLED_FILE_NAME)) {
             disk.rename(RECYCLED_FILE_NAME, SPARE_FILE_NAME);
             // A power loss must not restore the file's earlier name once it is overwritten.
             disk.syncDirectory();
-            loadSpareFile();
         }
-        ByteBuffer zeros = ZEROS.duplicate();
         try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
-            for (int fileOffset = (int) file.getSize(); fileOffset < segmentLength; fileOffset += zeros.capacity()) {
-                file.write(zeros.position(0).limit(Math.min(zeros.capacity(), segmentLength - fileOffset)), fileOffset);
+            if (file.getSize() < segmentLength) {
+                file.write(ByteBuffer.allocate(1), segmentLength - 1);
             }
             file.sync();
+            loadPages(file);
         }
     }
 
-    /** An append to a page that has been evicted would block the event loop on reading it. */
-    private void loadSpareFile() {
-        ByteBuffer chunk = ByteBuffer.allocate(ZEROS.capacity());
-        try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
-            for (int fileOffset = 0; fileOffset < file.getSize(); fileOffset += chunk.capacity()) {
-                file.read(chunk.clear(), fileOffset);
-            }
+    /**
+     * An append to a page that is not cached would block the event loop on allocating or reading it. Reading backwards
+     * avoids read-ahead, whose large pages an append waits twice as long for while a sync has them locked.
+     */
+    private void loadPages(DiskFile file) {
+        ByteBuffer chunk = ByteBuffer.allocate(READ_LENGTH);
+        for (int endOffset = segmentLength; endOffset > 0; endOffset -= READ_LENGTH) {
+            file.read(chunk.clear(), Math.max(0, endOffset - READ_LENGTH));
         }
     }
 
     // The event loop renames, because it also creates a segment that it reaches before the spare file is ready.
-    private void onSpareFileWritten() {
+    private void onSpareFilePrepared() {
         nextCheckPosition = endPosition - endPosition % segmentLength + segmentLength;
         renameSpareFile(nextCheckPosition);
     }
