@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies saved entries to the state machine, and remembers the state hash after each recent one. */
 final class Applier<S extends StateMachine> {
+    /** A replica with more unapplied entries lags. Gateways keep less than this in flight, even during an overload. */
+    static final int MAX_CURRENT_LAG_BYTES = 512 * 1024;
+
     private static final int HASH_HISTORY_LENGTH = 4096;
 
     private final S stateMachine;
@@ -42,6 +45,11 @@ final class Applier<S extends StateMachine> {
     /** Returns the end of the last applied entry. */
     long getPosition() {
         return position;
+    }
+
+    /** Returns whether nearly all entries up to {@code endPosition} are applied. */
+    boolean isCurrent(long endPosition) {
+        return endPosition - position <= MAX_CURRENT_LAG_BYTES;
     }
 
     /** Returns the epoch of the last applied entry. */

@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class BackupRole {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRole.class);
 
-    /** More than the inputs that gateways keep in flight during an overload. */
-    private static final int MAX_CURRENT_LAG_BYTES = 512 * 1024;
-
     private final ReplicaState state;
     private final PeerSet peerSet;
     private final Storage<?> storage;
@@ -59,9 +56,9 @@ final class BackupRole {
 
     /** Returns whether this replica follows a live primary and has applied nearly all that it knows to be saved. */
     boolean isCurrent(long nowNs) {
-        return reconciled
+        return primaryStoredPosition > 0
                 && requireNonNull(primary).isAlive(nowNs)
-                && primarySavedPosition - storage.getApplier().getPosition() <= MAX_CURRENT_LAG_BYTES;
+                && storage.getApplier().isCurrent(primarySavedPosition);
     }
 
     void stopFollowing() {
@@ -173,10 +170,9 @@ final class BackupRole {
         storage.getSyncer().onJournalTruncated();
     }
 
-    // Waiting for the state machine is not needed for safety. It keeps a replica that is far behind out of elections.
+    /** Voting and counting as a copy need only the journal. The state machine can take many seconds longer. */
     private void checkRecovery(long storedPosition) {
-        if (storedPosition >= recoveryPosition
-                && storage.getApplier().getPosition() >= Math.min(recoveryPosition, state.getSavedPosition())) {
+        if (storedPosition >= recoveryPosition) {
             LOG.info("recovered in epoch {} at position {}", state.getEpoch(), storedPosition);
             state.setRole(ReplicaRole.BACKUP);
         }

@@ -172,7 +172,10 @@ final class Election {
                 .filter(peer -> peer.hasRole(ReplicaRole.RECOVERING))
                 .count();
         boolean needsColdElection = recoveringPeerCount >= (state.isRecovering() ? 1 : 2);
-        if (needsColdElection ? !canStartColdElection() || defersFirstElection() : state.isRecovering()) {
+        boolean canBeCandidate =
+                needsColdElection ? canStartColdElection() && !defersFirstElection() : !state.isRecovering();
+        // A replica could take no inputs before it has applied its backlog, so until then it only votes.
+        if (!canBeCandidate || !storage.getApplier().isCurrent(state.getSavedPosition())) {
             cancel();
             return;
         }

@@ -55,7 +55,10 @@ final class Handover {
         }
         Peer successor = primaryRole.findCurrentBackup(
                 probePosition,
-                peer -> peer.isAlive(nowNs) && !peer.isDraining() && nowNs - peer.getConnectedNs() >= MIN_CONNECTED_NS);
+                peer -> peer.isAlive(nowNs)
+                        && peer.hasCurrentState()
+                        && !peer.isDraining()
+                        && nowNs - peer.getConnectedNs() >= MIN_CONNECTED_NS);
         if (successor != null) {
             requested = false;
             election.electSuccessor(successor);

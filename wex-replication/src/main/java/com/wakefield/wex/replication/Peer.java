@@ -21,7 +21,7 @@ final class Peer {
     private static final int DELAY_DECAY_DIVISOR = 128;
 
     /** The fields of a PeerStatus message that the protocol acts on. */
-    record Status(long epoch, ReplicaRole role, JournalEnd journalEnd, JournalEnd syncedEnd) {}
+    record Status(long epoch, ReplicaRole role, JournalEnd journalEnd, JournalEnd syncedEnd, long appliedPosition) {}
 
     private final int index;
     private final ReplicaOptions options;
@@ -93,6 +93,12 @@ final class Peer {
         return hasRole(ReplicaRole.PRIMARY) && getStatus().epoch() == epoch;
     }
 
+    /** Returns whether the peer had applied nearly all of its journal at its last status. */
+    boolean hasCurrentState() {
+        return status != null
+                && status.journalEnd().position() - status.appliedPosition() <= Applier.MAX_CURRENT_LAG_BYTES;
+    }
+
     long getRemoteSentNs() {
         return remoteSentNs;
     }
@@ -124,7 +130,8 @@ final class Peer {
                 message.epoch(),
                 message.role(),
                 new JournalEnd(message.lastEpoch(), message.endPosition()),
-                new JournalEnd(message.syncedEpoch(), message.syncedPosition()));
+                new JournalEnd(message.syncedEpoch(), message.syncedPosition()),
+                message.appliedPosition());
     }
 
     @Override

@@ -180,7 +180,7 @@ final class PrimaryRole {
         }
     }
 
-    /** A restarted backup replays before it acknowledges. A second empty entry records when that outage ended. */
+    /** A restarted backup catches up before it acknowledges. A second empty entry records when that outage ended. */
     private void onFirstEntrySaved() {
         firstEntrySaved = true;
         if (loop.getNowNs() - electionNs > MAX_UNRECORDED_START_DELAY_NS) {
