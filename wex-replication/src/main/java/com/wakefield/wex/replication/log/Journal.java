@@ -123,6 +123,7 @@ public final class Journal extends CachedLog {
     public void skipTo(JournalIndex laterIndex) {
         index = laterIndex;
         resetEndPosition(index.getEndPosition());
+        preallocator.onAppended(getEndPosition());
     }
 
     private void store(LogRecord entry) {

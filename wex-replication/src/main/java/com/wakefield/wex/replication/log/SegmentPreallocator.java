@@ -7,14 +7,20 @@ import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 
 /**
- * Prepares the journal's next segment in the background, so that appends neither create a file nor allocate page cache.
- * It recycles the raw file of a compressed segment, whose old records are invalid at any other position, or else
- * creates a sparse file. Filling that with zeros would double the journal's writes; see journal/disk-writes.md.
+ * Prepares the journal's next segment in the background. Appends then allocate neither disk blocks nor page cache, and
+ * a sync has no metadata to write. It recycles the raw file of a compressed segment, whose old records are invalid at
+ * any other position, or else fills a new file with zeros.
+ *
+ * <p>The zeros double the journal's writes, so they get only the bandwidth that the disk can spare: what is not filled
+ * after a quarter of the current segment stays sparse. See journal/disk-writes.md.
  */
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
     private static final String RECYCLED_FILE_NAME = "recycled-segment.tmp";
-    private static final int READ_LENGTH = 64 * 1024;
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
+
+    /** Bounds the zeros that a sync of the journal waits for, and how long this thread holds its CPU. */
+    private static final int ZEROS_PER_SYNC = 512 * 1024;
 
     private final Disk disk;
     private final SegmentDirectory directory;
@@ -22,6 +28,8 @@ final class SegmentPreallocator {
     private final Worker worker;
     private long endPosition;
     private long nextCheckPosition;
+    private long fillDeadlinePosition = Long.MAX_VALUE;
+    private volatile boolean fillOverdue;
 
     SegmentPreallocator(EventLoop loop, SegmentDirectory directory, long endPosition) {
         this.disk = directory.getDisk();
@@ -31,7 +39,7 @@ final class SegmentPreallocator {
         // A power loss can undo the renaming of a spare file that entries were then written to.
         disk.delete(SPARE_FILE_NAME);
         if (isMissing(endPosition)) {
-            prepareSpareFile();
+            writeSpareFile(Integer.MAX_VALUE);
             renameSpareFile(endPosition);
         }
         onAppended(endPosition);
@@ -48,8 +56,13 @@ final class SegmentPreallocator {
         endPosition = newEndPosition;
         if (endPosition >= nextCheckPosition) {
             nextCheckPosition = Long.MAX_VALUE;
+            fillDeadlinePosition = endPosition + segmentLength / 4;
+            fillOverdue = false;
             worker.execute(() -> evictSegmentsBefore(directory.getSegmentPosition(newEndPosition)));
-            worker.execute(this::prepareSpareFile, this::onSpareFilePrepared);
+            worker.execute(() -> writeSpareFile(ZEROS_PER_SYNC), this::onSpareFileWritten);
+        } else if (endPosition >= fillDeadlinePosition) {
+            fillDeadlinePosition = Long.MAX_VALUE;
+            fillOverdue = true;
         }
     }
 
@@ -62,34 +75,47 @@ final class SegmentPreallocator {
                 .forEach(disk::evictFromCache);
     }
 
-    private void prepareSpareFile() {
+    private void writeSpareFile(int zerosPerSync) {
         if (disk.exists(RECYCLED_FILE_NAME)) {
             disk.rename(RECYCLED_FILE_NAME, SPARE_FILE_NAME);
             // A power loss must not restore the file's earlier name once it is overwritten.
             disk.syncDirectory();
+            loadSpareFile();
         }
         try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
+            fillWithZeros(file, zerosPerSync);
             if (file.getSize() < segmentLength) {
                 file.write(ByteBuffer.allocate(1), segmentLength - 1);
             }
             file.sync();
-            loadPages(file);
         }
     }
 
-    /**
-     * An append to a page that is not cached would block the event loop on allocating or reading it. Reading backwards
-     * avoids read-ahead, whose large pages an append waits twice as long for while a sync has them locked.
-     */
-    private void loadPages(DiskFile file) {
-        ByteBuffer chunk = ByteBuffer.allocate(READ_LENGTH);
-        for (int endOffset = segmentLength; endOffset > 0; endOffset -= READ_LENGTH) {
-            file.read(chunk.clear(), Math.max(0, endOffset - READ_LENGTH));
+    private void fillWithZeros(DiskFile file, int zerosPerSync) {
+        ByteBuffer zeros = ZEROS.duplicate();
+        int fileOffset = (int) file.getSize();
+        while (fileOffset < segmentLength && !fillOverdue) {
+            int length = Math.min(zeros.capacity(), segmentLength - fileOffset);
+            file.write(zeros.position(0).limit(length), fileOffset);
+            fileOffset += length;
+            if (fileOffset % zerosPerSync == 0) {
+                file.sync();
+            }
+        }
+    }
+
+    /** An append to a page that has been evicted would block the event loop on reading it. */
+    private void loadSpareFile() {
+        ByteBuffer chunk = ByteBuffer.allocate(ZEROS.capacity());
+        try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
+            for (int fileOffset = 0; fileOffset < file.getSize(); fileOffset += chunk.capacity()) {
+                file.read(chunk.clear(), fileOffset);
+            }
         }
     }
 
     // The event loop renames, because it also creates a segment that it reaches before the spare file is ready.
-    private void onSpareFilePrepared() {
+    private void onSpareFileWritten() {
         nextCheckPosition = endPosition - endPosition % segmentLength + segmentLength;
         renameSpareFile(nextCheckPosition);
     }
