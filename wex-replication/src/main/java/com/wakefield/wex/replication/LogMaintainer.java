@@ -19,6 +19,7 @@ final class LogMaintainer {
     private final LogRepairer outputRepairer;
     private final SegmentCompressor journalCompressor;
     private final SegmentCompressor outputCompressor;
+    private final SurgeDetector surgeDetector = new SurgeDetector();
 
     LogMaintainer(EventLoop loop, Storage<?> storage, List<Peer> peers, LongSupplier savedPosition) {
         this.storage = storage;
@@ -36,10 +37,12 @@ final class LogMaintainer {
     }
 
     void poll(long nowNs) {
-        journalRepairer.poll(nowNs, storage.getRestoredPosition());
-        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition());
-        journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()));
-        outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()));
+        surgeDetector.recordPosition(nowNs, storage.getJournal().getEndPosition());
+        boolean surging = surgeDetector.isSurging(nowNs);
+        journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging);
+        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging);
+        journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()), surging);
+        outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()), surging);
     }
 
     void onRepairRequest(Connection connection, RepairRequestDecoder request) {

@@ -30,6 +30,9 @@ final class LogRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepairer.class);
     private static final long RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
+    /** Limits verification and backfill to 32 MiB/s. */
+    private static final long SURGE_BATCH_INTERVAL_NS = MILLISECONDS.toNanos(4);
+
     private static final long NO_REQUEST = -1;
     private static final long DISK_ACCESS_PENDING = Long.MAX_VALUE;
 
@@ -39,11 +42,14 @@ final class LogRepairer {
     private final LongSupplier finalPosition;
     private final Worker syncWorker;
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+    private final BufferPool<RecordBuffer> responseBuffers =
+            new BufferPool<>(() -> new RecordBuffer(RecordBuffer.BATCH_LENGTH));
     private long verifiedPosition;
     private long syncedPosition;
 
     private long requestedPosition = NO_REQUEST;
     private long nextStepNs;
+    private long lastVerificationNs;
     private long repairedEndPosition = -1;
     private int peerIndex;
 
@@ -67,7 +73,7 @@ final class LogRepairer {
     }
 
     /** Takes the next step toward a log that is intact up to {@code limitPosition}. */
-    void poll(long nowNs, long limitPosition) {
+    void poll(long nowNs, long limitPosition, boolean surging) {
         if (nowNs < nextStepNs) {
             return;
         }
@@ -83,7 +89,9 @@ final class LogRepairer {
         if (damagedPosition >= 0) {
             requestRecords(damagedPosition);
         } else if (verifiedPosition < limitPosition) {
-            verifyBatch(verifiedPosition, limitPosition);
+            if (!surging || nowNs - lastVerificationNs >= SURGE_BATCH_INTERVAL_NS) {
+                verifyBatch(verifiedPosition, limitPosition);
+            }
         } else if (syncedPosition < verifiedPosition) {
             syncRange(syncedPosition, verifiedPosition);
         }
@@ -95,13 +103,14 @@ final class LogRepairer {
         if (position < 0) {
             throw new ProtocolException("position " + position + " is negative");
         }
-        RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
-        log.accessFiles(
-                files -> records.load(files, position, limitPosition),
-                length -> connection
-                        .append(new RepairResponseEncoder(), records.getBuffer(), 0, length)
-                        .position(position)
-                        .log(log.getKind()));
+        RecordBuffer records = responseBuffers.acquireBuffer();
+        log.accessFiles(files -> records.load(files, position, limitPosition), length -> {
+            connection
+                    .append(new RepairResponseEncoder(), records.getBuffer(), 0, length)
+                    .position(position)
+                    .log(log.getKind());
+            responseBuffers.releaseBuffer(records);
+        });
     }
 
     void onResponse(Frame frame, RepairResponseDecoder response) {
@@ -133,6 +142,8 @@ final class LogRepairer {
             verifiedPosition += length;
             if (length == 0) {
                 requestRecords(position);
+            } else {
+                lastVerificationNs = loop.getNowNs();
             }
         });
     }

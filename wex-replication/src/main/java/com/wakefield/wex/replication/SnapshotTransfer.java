@@ -17,7 +17,6 @@ import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +32,8 @@ final class SnapshotTransfer<S extends StateMachine> {
     private final Worker worker;
     private final Storage<S> storage;
     private final Runnable beforeInstall;
+    private final BufferPool<UnsafeBuffer> chunkBuffers =
+            new BufferPool<>(() -> new UnsafeBuffer(new byte[CHUNK_LENGTH]));
     private @Nullable Download download;
 
     private static final class Download {
@@ -95,12 +96,14 @@ final class SnapshotTransfer<S extends StateMachine> {
         if (fileOffset < 0) {
             throw new ProtocolException("fileOffset " + fileOffset + " is negative");
         }
-        worker.submit(
-                () -> readChunk(SnapshotStore.getFileName(position), fileOffset),
-                chunk -> connection
-                        .append(new SnapshotChunkEncoder(), chunk, 0, chunk.capacity())
-                        .position(position)
-                        .fileOffset(fileOffset));
+        UnsafeBuffer chunk = chunkBuffers.acquireBuffer();
+        worker.submit(() -> readChunk(SnapshotStore.getFileName(position), fileOffset, chunk.byteArray()), length -> {
+            connection
+                    .append(new SnapshotChunkEncoder(), chunk, 0, length)
+                    .position(position)
+                    .fileOffset(fileOffset);
+            chunkBuffers.releaseBuffer(chunk);
+        });
     }
 
     void onChunk(Connection connection, Frame frame) {
@@ -132,10 +135,9 @@ final class SnapshotTransfer<S extends StateMachine> {
         }
     }
 
-    private DirectBuffer readChunk(String name, long fileOffset) {
-        byte[] bytes = new byte[CHUNK_LENGTH];
+    private int readChunk(String name, long fileOffset, byte[] destination) {
         try (DiskFile file = disk.openReadOnly(name).orElse(null)) {
-            return new UnsafeBuffer(bytes, 0, file == null ? 0 : file.read(ByteBuffer.wrap(bytes), fileOffset));
+            return file == null ? 0 : file.read(ByteBuffer.wrap(destination), fileOffset);
         }
     }
 

@@ -117,6 +117,11 @@ public final class SimulatedDisk implements Disk {
         capacityBytes = byteCount;
     }
 
+    @Override
+    public long getFreeBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
     public long getUsedBytes() {
         return files.values().stream().mapToLong(FileContent::getSize).sum();
     }

@@ -31,6 +31,9 @@ public interface Disk {
     /** Makes earlier creations, renames and deletions survive a power loss. */
     void syncDirectory();
 
+    /** Returns how many more bytes the device can store. */
+    long getFreeBytes();
+
     /** Advises that the file {@code name} will not be read soon, so it need not stay in memory. */
     default void evictFromCache(String name) {}
 }

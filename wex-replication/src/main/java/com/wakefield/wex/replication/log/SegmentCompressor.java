@@ -18,21 +18,17 @@ public final class SegmentCompressor {
     /** How often to look for repaired segments and for a new archive directory while no segment closes. */
     private static final long SCAN_INTERVAL_NS = SECONDS.toNanos(5);
 
-    /** Compression waits while a log grows faster than this, because a surge needs the CPU. */
-    private static final long MAX_BYTES_PER_SECOND = 16 << 20;
-
-    /** A surge that lasts must not fill the disk, so compression stops waiting at this many raw segments. */
-    private static final long MAX_DEFERRED_SEGMENT_COUNT = 32;
+    /** A surge that lasts must not fill the disk, so deferred segments may take only a quarter of the free space. */
+    private static final int FREE_SPACE_DIVISOR = 4;
 
     private final CachedLog log;
     private final SegmentDirectory directory;
     private final SegmentArchiver archiver;
     private final Worker worker;
-    private final long idleDelayNs;
     private @Nullable CompressionJob suspendedJob;
     private long closedPosition;
     private long lastJobPosition;
-    private long lastCloseNs;
+    private long maxDeferredBytes;
     private long lastStartNs;
     private long delayNs;
     private boolean running;
@@ -42,18 +38,20 @@ public final class SegmentCompressor {
         this.directory = log.getDirectory();
         this.archiver = new SegmentArchiver(directory);
         this.worker = worker;
-        this.idleDelayNs = SECONDS.toNanos(directory.getSegmentLength()) / MAX_BYTES_PER_SECOND;
     }
 
-    /** Starts on the next segment, if one ends at or before {@code finalPosition}, the end of the immutable records. */
-    public void poll(long nowNs, long finalPosition) {
+    /**
+     * Starts on the next segment, if one ends at or before {@code finalPosition}, the end of the immutable records.
+     *
+     * @param surging whether to defer that while the disk has space
+     */
+    public void poll(long nowNs, long finalPosition, boolean surging) {
         if (finalPosition - closedPosition >= directory.getSegmentLength()) {
             closedPosition = directory.getSegmentPosition(finalPosition);
-            lastCloseNs = nowNs;
+            maxDeferredBytes = directory.getDisk().getFreeBytes() / FREE_SPACE_DIVISOR;
             delayNs = 0;
         }
-        boolean deferred = nowNs - lastCloseNs < idleDelayNs
-                && closedPosition - lastJobPosition < MAX_DEFERRED_SEGMENT_COUNT * directory.getSegmentLength();
+        boolean deferred = surging && closedPosition - lastJobPosition < maxDeferredBytes;
         if (running || deferred || nowNs - lastStartNs < delayNs) {
             return;
         }

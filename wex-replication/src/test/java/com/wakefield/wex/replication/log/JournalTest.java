@@ -128,6 +128,33 @@ class JournalTest {
     }
 
     @Test
+    void shouldDeferCompressionInASurgeUntilTheDiskIsNearlyFull() {
+        appendEntries(1, 25);
+
+        runCompressor(true);
+        assertThat(disk.listFiles()).doesNotContain(FIRST_SEGMENT + ".zst");
+
+        disk.setCapacityBytes(disk.getUsedBytes() + 3L * SIZES.segmentLength());
+        runCompressor(true);
+        assertThat(disk.listFiles()).contains(FIRST_SEGMENT + ".zst");
+    }
+
+    @Test
+    void shouldKeepEveryEntryOfABurstThatOutrunsTheZeroFill() {
+        appendEntries(1, 19);
+        for (int count = 0; count < 10; count++) {
+            appendEntry(1);
+        }
+        appendEntries(1, 31);
+        syncJournal();
+
+        host.losePower();
+        openJournal();
+
+        assertThat(journal.getEndPosition()).isEqualTo(60 * ENTRY_LENGTH);
+    }
+
+    @Test
     void shouldServeAReaderInAnotherProcessWhoseOpenFileIsRecycled() {
         appendEntries(1, 25);
         RecordBuffer entry = new RecordBuffer(ENTRY_LENGTH);
@@ -207,21 +234,29 @@ class JournalTest {
     }
 
     private void appendEntries(long epoch, int entryCount) {
-        byte[] randomBytes = new byte[1000];
         for (int count = 0; count < entryCount; count++) {
-            simulation.getRandom().nextBytes(randomBytes);
-            byte[] payload = Arrays.copyOf(randomBytes, ENTRY_LENGTH - LogRecord.HEADER_LENGTH);
-            journal.appendInput(new UnsafeBuffer(payload), 0, payload.length);
-            journal.sealEntry(epoch, 0);
+            appendEntry(epoch);
             simulation.runFor(Duration.ofMillis(1));
         }
     }
 
+    private void appendEntry(long epoch) {
+        byte[] randomBytes = new byte[1000];
+        simulation.getRandom().nextBytes(randomBytes);
+        byte[] payload = Arrays.copyOf(randomBytes, ENTRY_LENGTH - LogRecord.HEADER_LENGTH);
+        journal.appendInput(new UnsafeBuffer(payload), 0, payload.length);
+        journal.sealEntry(epoch, 0);
+    }
+
     private void compressSegments() {
+        runCompressor(false);
+    }
+
+    private void runCompressor(boolean surging) {
         SegmentCompressor compressor =
                 new SegmentCompressor(journal, process.getLoop().createWorker("compressor"));
         process.getLoop()
-                .createTimer(() -> compressor.poll(process.getLoop().getNowNs(), journal.getEndPosition()))
+                .createTimer(() -> compressor.poll(process.getLoop().getNowNs(), journal.getEndPosition(), surging))
                 .scheduleRepeating(MILLISECONDS.toNanos(1));
         simulation.runFor(Duration.ofMillis(100));
     }

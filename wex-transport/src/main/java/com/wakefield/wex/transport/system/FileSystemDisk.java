@@ -109,6 +109,11 @@ public final class FileSystemDisk implements Disk {
     }
 
     @Override
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
     public void evictFromCache(String name) {
         cacheEvictor.accept(directory.resolve(name));
     }

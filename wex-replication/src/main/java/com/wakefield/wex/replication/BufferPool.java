@@ -1,0 +1,26 @@
+package com.wakefield.wex.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Supplier;
+
+/**
+ * Reuses the buffers from which an event loop serves a peer's reads. Rebuilding that peer would otherwise allocate the
+ * length of the logs here, and each garbage collection stops trading.
+ */
+final class BufferPool<B> {
+    private final Supplier<B> factory;
+    private final Deque<B> freeBuffers = new ArrayDeque<>();
+
+    BufferPool(Supplier<B> factory) {
+        this.factory = factory;
+    }
+
+    B acquireBuffer() {
+        return freeBuffers.isEmpty() ? factory.get() : freeBuffers.pop();
+    }
+
+    void releaseBuffer(B buffer) {
+        freeBuffers.push(buffer);
+    }
+}

@@ -1,0 +1,31 @@
+package com.wakefield.wex.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** Detects that a journal grows by more than 16 MiB/s. Background work then leaves the CPUs and the disk to it. */
+final class SurgeDetector {
+    private static final long SAMPLE_BYTES = 4 << 20;
+    private static final long MAX_SAMPLE_DURATION_NS = MILLISECONDS.toNanos(250);
+
+    /** Outlasts a failover, during which the journal does not grow. */
+    private static final long HOLD_NS = SECONDS.toNanos(2);
+
+    private long samplePosition;
+    private long sampleStartNs;
+    private long surgeEndNs = Long.MIN_VALUE;
+
+    void recordPosition(long nowNs, long journalPosition) {
+        if (journalPosition - samplePosition >= SAMPLE_BYTES) {
+            if (nowNs - sampleStartNs < MAX_SAMPLE_DURATION_NS) {
+                surgeEndNs = nowNs + HOLD_NS;
+            }
+            samplePosition = journalPosition;
+            sampleStartNs = nowNs;
+        }
+    }
+
+    boolean isSurging(long nowNs) {
+        return nowNs < surgeEndNs;
+    }
+}
