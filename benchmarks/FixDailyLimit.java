@@ -108,13 +108,12 @@ public final class FixDailyLimit {
 
     private void append(char msgType, String clOrdId, FIXMessage body) {
         long nowNs = System.currentTimeMillis() * 1_000_000;
-        FIXMessage message =
-                writer.startMessage(msgType, credentials.username(), MessageWriter.EXCHANGE_COMP_ID, ++sentCount, nowNs);
+        writer.startMessage(msgType, credentials.username(), MessageWriter.EXCHANGE_COMP_ID, ++sentCount, nowNs);
         if (clOrdId != null) {
-            message.addField(FIX44Tags.ClOrdID).setString(clOrdId);
+            writer.addString(FIX44Tags.ClOrdID, clOrdId);
         }
         for (int index = 0; index < body.getFieldCount(); index++) {
-            message.addField(body.tagAt(index)).setString(body.valueAt(index));
+            writer.addString(body.tagAt(index), body.valueAt(index));
         }
         output.put(writer.finishMessage());
     }

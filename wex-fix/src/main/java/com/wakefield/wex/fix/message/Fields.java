@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.message;
 
+import static com.wakefield.wex.fix.message.MessageWriter.TIMESTAMP_SECONDS_LENGTH;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.paritytrading.philadelphia.FIXMessage;
@@ -18,9 +19,8 @@ public final class Fields {
     /** The result of {@link #getDecimal} for a well-formed number that is negative, too large or too precise. */
     public static final int OUT_OF_RANGE = -1;
 
-    private static final int TAG_LIMIT = WexTags.CANCEL_ON_DISCONNECT_MS + 1;
+    private static final int TAG_LIMIT = WexTags.MAX_TAG + 1;
     private static final int MAX_DIGIT_COUNT = 18;
-    private static final int TIMESTAMP_SECONDS_LENGTH = "YYYYMMDD-HH:MM:SS".length();
     private static final short ABSENT = 0;
     private static final short REPEATED = -1;
 

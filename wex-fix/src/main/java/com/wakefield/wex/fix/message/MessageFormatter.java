@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix.message;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.EncryptMethodValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
@@ -44,81 +43,80 @@ public final class MessageFormatter {
     public ByteBuffer format(Target target, long msgSeqNum, Frame stored, long origSendingTimeNs) {
         if (stored.getType() == FixOrderMessageDecoder.TEMPLATE_ID) {
             char msgType = (char) stored.decode(orderMessage).msgType();
-            FIXMessage message = startMessage(msgType, target, msgSeqNum, origSendingTimeNs);
-            orderFormatter.addBody(message, orderMessage);
+            startMessage(msgType, target, msgSeqNum, origSendingTimeNs);
+            orderFormatter.addBody(orderMessage);
             if (target.isDropCopy()) {
-                message.addField(FIX44Tags.CopyMsgIndicator).setBoolean(true);
+                writer.addBoolean(FIX44Tags.CopyMsgIndicator, true);
             }
         } else {
             char msgType = (char) stored.decode(sessionMessage).msgType();
-            addSessionBody(startMessage(msgType, target, msgSeqNum, origSendingTimeNs));
+            startMessage(msgType, target, msgSeqNum, origSendingTimeNs);
+            addSessionBody();
         }
         return writer.finishMessage();
     }
 
     public ByteBuffer formatGapFill(Target target, long msgSeqNum, long newSeqNum) {
-        FIXMessage message = startMessage(FIX44MsgTypes.SequenceReset, target, msgSeqNum, clock.getWallClockNs());
-        message.addField(FIX44Tags.GapFillFlag).setBoolean(true);
-        message.addField(FIX44Tags.NewSeqNo).setInt(newSeqNum);
+        startMessage(FIX44MsgTypes.SequenceReset, target, msgSeqNum, clock.getWallClockNs());
+        writer.addBoolean(FIX44Tags.GapFillFlag, true);
+        writer.addInteger(FIX44Tags.NewSeqNo, newSeqNum);
         return writer.finishMessage();
     }
 
-    private FIXMessage startMessage(char msgType, Target target, long msgSeqNum, long origSendingTimeNs) {
+    private void startMessage(char msgType, Target target, long msgSeqNum, long origSendingTimeNs) {
         long nowNs = clock.getWallClockNs();
-        FIXMessage message =
-                writer.startMessage(msgType, MessageWriter.EXCHANGE_COMP_ID, target.compId(), msgSeqNum, nowNs);
+        writer.startMessage(msgType, MessageWriter.EXCHANGE_COMP_ID, target.compId(), msgSeqNum, nowNs);
         if (origSendingTimeNs != NOT_RESENT) {
-            message.addField(FIX44Tags.PossDupFlag).setBoolean(true);
+            writer.addBoolean(FIX44Tags.PossDupFlag, true);
             // The original time is from another machine's clock after a failover, and must not be the later one.
             writer.addTimestamp(FIX44Tags.OrigSendingTime, Math.min(origSendingTimeNs, nowNs));
         }
-        return message;
     }
 
-    private void addSessionBody(FIXMessage message) {
+    private void addSessionBody() {
         String text = sessionMessage.text();
         switch (sessionMessage.msgType()) {
-            case FIX44MsgTypes.Logon -> addLogonBody(message);
-            case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.TestRequest -> addText(message, FIX44Tags.TestReqID, text);
+            case FIX44MsgTypes.Logon -> addLogonBody();
+            case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.TestRequest -> addText(FIX44Tags.TestReqID, text);
             case FIX44MsgTypes.ResendRequest -> {
-                message.addField(FIX44Tags.BeginSeqNo).setInt(sessionMessage.refSeqNum());
-                message.addField(FIX44Tags.EndSeqNo).setInt(0);
+                writer.addInteger(FIX44Tags.BeginSeqNo, sessionMessage.refSeqNum());
+                writer.addInteger(FIX44Tags.EndSeqNo, 0);
             }
             case FIX44MsgTypes.Reject -> {
-                message.addField(FIX44Tags.RefTagID).setInt(sessionMessage.refTagId());
-                addRejectBody(message, FIX44Tags.SessionRejectReason, text);
+                writer.addInteger(FIX44Tags.RefTagID, sessionMessage.refTagId());
+                addRejectBody(FIX44Tags.SessionRejectReason, text);
             }
-            case FIX44MsgTypes.BusinessMessageReject -> addRejectBody(message, FIX44Tags.BusinessRejectReason, text);
+            case FIX44MsgTypes.BusinessMessageReject -> addRejectBody(FIX44Tags.BusinessRejectReason, text);
             case FIX44MsgTypes.News -> {
-                addText(message, FIX44Tags.Headline, text);
-                message.addField(FIX44Tags.NoLinesOfText).setInt(1);
-                addText(message, FIX44Tags.Text, text);
+                addText(FIX44Tags.Headline, text);
+                writer.addInteger(FIX44Tags.NoLinesOfText, 1);
+                addText(FIX44Tags.Text, text);
             }
-            default -> addText(message, FIX44Tags.Text, text);
+            default -> addText(FIX44Tags.Text, text);
         }
     }
 
-    private void addLogonBody(FIXMessage message) {
-        message.addField(FIX44Tags.EncryptMethod).setInt(EncryptMethodValues.None);
-        message.addField(FIX44Tags.HeartBtInt).setInt(sessionMessage.heartBtInt());
+    private void addLogonBody() {
+        writer.addInteger(FIX44Tags.EncryptMethod, EncryptMethodValues.None);
+        writer.addInteger(FIX44Tags.HeartBtInt, sessionMessage.heartBtInt());
         if (Booleans.decode(sessionMessage.resetSeqNum())) {
-            message.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(true);
+            writer.addBoolean(FIX44Tags.ResetSeqNumFlag, true);
         }
         if (sessionMessage.cancelOnDisconnectMs() != 0) {
-            message.addField(WexTags.CANCEL_ON_DISCONNECT_MS).setInt(sessionMessage.cancelOnDisconnectMs());
+            writer.addInteger(WexTags.CANCEL_ON_DISCONNECT_MS, sessionMessage.cancelOnDisconnectMs());
         }
     }
 
-    private void addRejectBody(FIXMessage message, int reasonTag, String text) {
-        message.addField(FIX44Tags.RefSeqNum).setInt(sessionMessage.refSeqNum());
-        addText(message, FIX44Tags.RefMsgType, sessionMessage.refMsgType());
-        message.addField(reasonTag).setInt(sessionMessage.rejectReason());
-        addText(message, FIX44Tags.Text, text);
+    private void addRejectBody(int reasonTag, String text) {
+        writer.addInteger(FIX44Tags.RefSeqNum, sessionMessage.refSeqNum());
+        addText(FIX44Tags.RefMsgType, sessionMessage.refMsgType());
+        writer.addInteger(reasonTag, sessionMessage.rejectReason());
+        addText(FIX44Tags.Text, text);
     }
 
-    private static void addText(FIXMessage message, int tag, String text) {
+    private void addText(int tag, String text) {
         if (!text.isEmpty()) {
-            message.addField(tag).setString(text);
+            writer.addString(tag, text);
         }
     }
 }

@@ -1,86 +1,172 @@
 package com.wakefield.wex.fix.message;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXTimestamp;
 import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.protocol.Prices;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Builds FIX 4.4 messages one at a time, for any number of sessions, without allocating. */
+/**
+ * Builds FIX 4.4 messages one at a time, for any number of sessions, without allocating. It writes each field in place,
+ * where Philadelphia's message would hold it in a buffer of its own first. See journal/fix-load.md.
+ */
 public final class MessageWriter {
     /** The exchange's CompID. */
     public static final String EXCHANGE_COMP_ID = "WEX";
 
-    static final byte SOH = 1;
+    static final char SOH = 1;
     static final byte[] PREFIX = "8=FIX.4.4\0019=".getBytes(ISO_8859_1);
     static final int TRAILER_LENGTH = "10=000\001".length();
+    static final int TIMESTAMP_SECONDS_LENGTH = "YYYYMMDD-HH:MM:SS".length();
 
-    private static final byte[] CHECKSUM_TAG = "10=".getBytes(ISO_8859_1);
-    private static final int MAX_FIELD_COUNT = 48;
-    private static final int FIELD_CAPACITY = 192;
     private static final int BODY_OFFSET = 32;
+    private static final int CHECKSUM_MASK = 0xff;
 
-    private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, FIELD_CAPACITY);
-    private final FIXValue number = new FIXValue(BODY_OFFSET - PREFIX.length);
-    private final byte[] bytes = new byte[BODY_OFFSET + MessageReader.MAX_BODY_LENGTH + TRAILER_LENGTH];
-    private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    /** For each tag, its digits and the equals sign, with the first character in the lowest byte. */
+    private static final long[] PACKED_TAGS = IntStream.rangeClosed(0, WexTags.MAX_TAG)
+            .mapToLong(MessageWriter::packTag)
+            .toArray();
+
+    private final byte[] bytes = new byte[BODY_OFFSET + MessageReader.MAX_BODY_LENGTH + Long.BYTES];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    private final ByteBuffer result = ByteBuffer.wrap(bytes);
     private final FIXTimestamp timestamp = new FIXTimestamp();
-    private final StringBuilder symbolText = new StringBuilder();
-    private long timestampEpochSecond;
+    private final FIXValue timestampText = new FIXValue(TIMESTAMP_SECONDS_LENGTH + 1);
+    private final byte[] timestampBytes = new byte[TIMESTAMP_SECONDS_LENGTH];
+    private long timestampEpochSecond = -1;
+    private int offset;
 
-    /** Starts a message with the standard header, and returns it for adding fields. */
-    public FIXMessage startMessage(
-            char msgType, CharSequence senderCompId, CharSequence targetCompId, long msgSeqNum, long sendingTimeNs) {
-        message.reset();
-        message.addField(FIX44Tags.MsgType).setChar(msgType);
-        message.addField(FIX44Tags.SenderCompID).setString(senderCompId);
-        message.addField(FIX44Tags.TargetCompID).setString(targetCompId);
-        message.addField(FIX44Tags.MsgSeqNum).setInt(msgSeqNum);
-        addTimestamp(FIX44Tags.SendingTime, sendingTimeNs);
-        return message;
+    /** Starts a message with the standard header. */
+    public MessageWriter startMessage(
+            char msgType, String senderCompId, String targetCompId, long msgSeqNum, long sendingTimeNs) {
+        // Each field starts by ending the previous one, which here is BodyLength.
+        offset = BODY_OFFSET - 1;
+        return addChar(FIX44Tags.MsgType, msgType)
+                .addString(FIX44Tags.SenderCompID, senderCompId)
+                .addString(FIX44Tags.TargetCompID, targetCompId)
+                .addInteger(FIX44Tags.MsgSeqNum, msgSeqNum)
+                .addTimestamp(FIX44Tags.SendingTime, sendingTimeNs);
+    }
+
+    public MessageWriter addChar(int tag, char value) {
+        return startField(tag).appendChar(value);
+    }
+
+    public MessageWriter addBoolean(int tag, boolean value) {
+        return addChar(tag, value ? 'Y' : 'N');
+    }
+
+    public MessageWriter addInteger(int tag, long value) {
+        return startField(tag).appendInteger(value);
+    }
+
+    public MessageWriter addString(int tag, CharSequence value) {
+        startField(tag);
+        for (int index = 0; index < value.length(); index++) {
+            bytes[offset + index] = (byte) value.charAt(index);
+        }
+        offset += value.length();
+        return this;
     }
 
     /** Adds a UTC timestamp with milliseconds. {@code timeNs} counts from 1970. */
-    public void addTimestamp(int tag, long timeNs) {
+    public MessageWriter addTimestamp(int tag, long timeNs) {
         long epochMilli = timeNs / 1_000_000;
         if (epochMilli / 1_000 != timestampEpochSecond) {
             timestampEpochSecond = epochMilli / 1_000;
             timestamp.setEpochMilli(epochMilli);
+            timestampText.setTimestampSecs(timestamp);
+            timestampText.copyTo(timestampBytes);
         }
-        timestamp.setMilli((int) (epochMilli % 1_000));
-        message.addField(tag).setTimestampMillis(timestamp);
+        startField(tag);
+        System.arraycopy(timestampBytes, 0, bytes, offset, TIMESTAMP_SECONDS_LENGTH);
+        offset += TIMESTAMP_SECONDS_LENGTH;
+        return appendPaddedInteger('.', epochMilli % 1_000, 1_000);
     }
 
     /** Adds {@code price}, in units of $0.0001, as dollars: two decimals for whole cents, otherwise four. */
-    public void addPrice(int tag, int price) {
-        message.addField(tag)
-                .setFloat((double) price / Prices.UNITS_PER_DOLLAR, price % Prices.UNITS_PER_CENT == 0 ? 2 : 4);
+    public MessageWriter addPrice(int tag, int price) {
+        return price % Prices.UNITS_PER_CENT == 0
+                ? addDecimal(tag, price / Prices.UNITS_PER_CENT, Prices.UNITS_PER_DOLLAR / Prices.UNITS_PER_CENT)
+                : addDecimal(tag, price, Prices.UNITS_PER_DOLLAR);
     }
 
-    public void addSymbol(long symbol) {
-        symbolText.setLength(0);
-        for (long remaining = symbol; remaining != 0; remaining >>>= Byte.SIZE) {
-            symbolText.append((char) (remaining & 0xff));
-        }
-        message.addField(FIX44Tags.Symbol).setString(symbolText);
+    public MessageWriter addSymbol(long symbol) {
+        return startField(FIX44Tags.Symbol).appendPackedText(symbol);
     }
 
-    /** Returns the bytes of the message, which are valid until the next one is finished. */
+    /** Returns the bytes of the message, which are valid until the next one is started. */
     public ByteBuffer finishMessage() {
-        message.put(buffer.clear().position(BODY_OFFSET));
-        int bodyEnd = buffer.position();
-        number.setInt(bodyEnd - BODY_OFFSET);
-        int start = BODY_OFFSET - number.length() - 1 - PREFIX.length;
-        number.put(buffer.position(start).put(PREFIX));
+        appendChar(SOH);
+        int bodyLength = offset - BODY_OFFSET;
+        int start = buffer.putNaturalIntAsciiFromEnd(bodyLength, BODY_OFFSET - 1) - PREFIX.length;
+        System.arraycopy(PREFIX, 0, bytes, start, PREFIX.length);
         int checksum = 0;
-        for (int offset = start; offset < bodyEnd; offset++) {
-            checksum += bytes[offset];
+        for (int index = start; index < offset; index++) {
+            checksum += bytes[index];
         }
-        number.setCheckSum(checksum);
-        number.put(buffer.position(bodyEnd).put(CHECKSUM_TAG));
-        return buffer.flip().position(start);
+        appendInteger(FIX44Tags.CheckSum)
+                .appendPaddedInteger('=', checksum & CHECKSUM_MASK, 1_000)
+                .appendChar(SOH);
+        return result.limit(offset).position(start);
+    }
+
+    /** Adds the non-negative {@code numerator} divided by {@code powerOfTen}, with all of its decimals. */
+    MessageWriter addDecimal(int tag, long numerator, int powerOfTen) {
+        return addInteger(tag, numerator / powerOfTen).appendPaddedInteger('.', numerator % powerOfTen, powerOfTen);
+    }
+
+    /** Adds the NUL-padded text of up to {@code maxLength} bytes at {@code sourceOffset}. */
+    void addPaddedText(int tag, DirectBuffer source, int sourceOffset, int maxLength) {
+        startField(tag);
+        source.getBytes(sourceOffset, bytes, offset, maxLength);
+        offset += maxLength;
+        while (bytes[offset - 1] == 0) {
+            offset--;
+        }
+    }
+
+    /** Extends the value of the last field. */
+    MessageWriter appendChar(char character) {
+        bytes[offset++] = (byte) character;
+        return this;
+    }
+
+    /** Extends the value of the last field. */
+    MessageWriter appendInteger(long value) {
+        offset += buffer.putLongAscii(offset, value);
+        return this;
+    }
+
+    private MessageWriter startField(int tag) {
+        return appendChar(SOH).appendPackedText(PACKED_TAGS[tag]);
+    }
+
+    /** Adding {@code powerOfTen} keeps the leading zeros, and {@code separator} overwrites its 1. */
+    private MessageWriter appendPaddedInteger(char separator, long value, int powerOfTen) {
+        int separatorOffset = offset;
+        appendInteger(powerOfTen + value);
+        bytes[separatorOffset] = (byte) separator;
+        return this;
+    }
+
+    private MessageWriter appendPackedText(long text) {
+        buffer.putLong(offset, text, LITTLE_ENDIAN);
+        offset += Long.BYTES - Long.numberOfLeadingZeros(text) / Byte.SIZE;
+        return this;
+    }
+
+    private static long packTag(int tag) {
+        return ByteBuffer.allocate(Long.BYTES)
+                .order(LITTLE_ENDIAN)
+                .put(Integer.toString(tag).getBytes(ISO_8859_1))
+                .put((byte) '=')
+                .getLong(0);
     }
 }

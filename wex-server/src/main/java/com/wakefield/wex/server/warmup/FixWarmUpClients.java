@@ -69,11 +69,11 @@ final class FixWarmUpClients implements WarmUpClients {
             Socket socket =
                     loop.getNetwork().connect(config.getFixEndpoints(account).get(0));
             connection = new ByteConnection(socket, this, 64 * 1024);
-            FIXMessage logon = startMessage(FIX44MsgTypes.Logon);
-            logon.addField(FIX44Tags.EncryptMethod).setInt(0);
-            logon.addField(FIX44Tags.HeartBtInt).setInt(HEARTBEAT_INTERVAL_SECONDS);
-            logon.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(true);
-            logon.addField(FIX44Tags.Password).setString(account.credentials().password());
+            startMessage(FIX44MsgTypes.Logon);
+            writer.addInteger(FIX44Tags.EncryptMethod, 0);
+            writer.addInteger(FIX44Tags.HeartBtInt, HEARTBEAT_INTERVAL_SECONDS);
+            writer.addBoolean(FIX44Tags.ResetSeqNumFlag, true);
+            writer.addString(FIX44Tags.Password, account.credentials().password());
             connection.appendBytes(writer.finishMessage());
         }
 
@@ -100,30 +100,30 @@ final class FixWarmUpClients implements WarmUpClients {
             String target = recentClOrdIds[orderIndex];
             boolean isCancel = target != null && random.nextInt(5) > 0;
             char amendType = isCancel ? FIX44MsgTypes.OrderCancelRequest : FIX44MsgTypes.OrderCancelReplaceRequest;
-            FIXMessage message = startMessage(target == null ? FIX44MsgTypes.NewOrderSingle : amendType);
+            startMessage(target == null ? FIX44MsgTypes.NewOrderSingle : amendType);
             // The gateway stores random IDs and counters differently.
             String clOrdId =
                     random.nextBoolean() ? Long.toHexString(random.nextLong()) : "order-" + (reportCount + sentCount);
             recentClOrdIds[orderIndex] = isCancel ? null : clOrdId;
             Listing listing =
                     config.listings().get(orderIndex / 2 % config.listings().size());
-            message.addField(FIX44Tags.ClOrdID).setString(clOrdId);
-            message.addField(FIX44Tags.Symbol).setString(listing.symbol());
-            message.addField(FIX44Tags.Side).setChar(orderIndex % 2 == 0 ? SideValues.Buy : SideValues.Sell);
+            writer.addString(FIX44Tags.ClOrdID, clOrdId);
+            writer.addString(FIX44Tags.Symbol, listing.symbol());
+            writer.addChar(FIX44Tags.Side, orderIndex % 2 == 0 ? SideValues.Buy : SideValues.Sell);
             if (target != null) {
-                message.addField(FIX44Tags.OrigClOrdID).setString(target);
+                writer.addString(FIX44Tags.OrigClOrdID, target);
             }
             if (!isCancel) {
                 int price = listing.referencePrice();
                 writer.addPrice(FIX44Tags.Price, price + random.nextInt(8) * Prices.getTickSize(price));
-                message.addField(FIX44Tags.OrderQty).setInt(100L * random.nextInt(1, 9));
-                message.addField(FIX44Tags.OrdType).setChar(OrdTypeValues.Limit);
-                message.addField(FIX44Tags.TimeInForce).setChar(TimeInForceValues.Day);
+                writer.addInteger(FIX44Tags.OrderQty, 100L * random.nextInt(1, 9));
+                writer.addChar(FIX44Tags.OrdType, OrdTypeValues.Limit);
+                writer.addChar(FIX44Tags.TimeInForce, TimeInForceValues.Day);
             }
         }
 
-        private FIXMessage startMessage(char msgType) {
-            return writer.startMessage(
+        private void startMessage(char msgType) {
+            writer.startMessage(
                     msgType,
                     account.credentials().username(),
                     MessageWriter.EXCHANGE_COMP_ID,

@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.load.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.MessageWriter;
@@ -44,11 +43,11 @@ final class FixOutput {
         if (resetsSeqNums) {
             sent = new SentMessages();
         }
-        FIXMessage logon = startSessionMessage(FIX44MsgTypes.Logon);
-        logon.addField(FIX44Tags.EncryptMethod).setInt(0);
-        logon.addField(FIX44Tags.HeartBtInt).setInt(FixConnector.HEARTBEAT_INTERVAL_SECONDS);
-        logon.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(resetsSeqNums);
-        logon.addField(FIX44Tags.Password).setString(credentials.password());
+        startSessionMessage(FIX44MsgTypes.Logon);
+        writer.addInteger(FIX44Tags.EncryptMethod, 0);
+        writer.addInteger(FIX44Tags.HeartBtInt, FixConnector.HEARTBEAT_INTERVAL_SECONDS);
+        writer.addBoolean(FIX44Tags.ResetSeqNumFlag, resetsSeqNums);
+        writer.addString(FIX44Tags.Password, credentials.password());
         sendMessage();
     }
 
@@ -59,16 +58,15 @@ final class FixOutput {
     }
 
     void answerTestRequest(CharSequence testReqId) {
-        startSessionMessage(FIX44MsgTypes.Heartbeat)
-                .addField(FIX44Tags.TestReqID)
-                .setString(testReqId);
+        startSessionMessage(FIX44MsgTypes.Heartbeat);
+        writer.addString(FIX44Tags.TestReqID, testReqId);
         sendMessage();
     }
 
     void requestResend(long beginSeqNum) {
-        FIXMessage request = startSessionMessage(FIX44MsgTypes.ResendRequest);
-        request.addField(FIX44Tags.BeginSeqNo).setInt(beginSeqNum);
-        request.addField(FIX44Tags.EndSeqNo).setInt(0);
+        startSessionMessage(FIX44MsgTypes.ResendRequest);
+        writer.addInteger(FIX44Tags.BeginSeqNo, beginSeqNum);
+        writer.addInteger(FIX44Tags.EndSeqNo, 0);
         sendMessage();
     }
 
@@ -101,9 +99,9 @@ final class FixOutput {
         for (long seqNum = beginSeqNum; seqNum <= lastSeqNum && seqNum < sent.getNextSeqNum(); seqNum++) {
             sent.selectMessage(seqNum);
             if (sent.isSessionMessage()) {
-                FIXMessage gapFill = startSelectedMessage(FIX44MsgTypes.SequenceReset, true);
-                gapFill.addField(FIX44Tags.GapFillFlag).setBoolean(true);
-                gapFill.addField(FIX44Tags.NewSeqNo).setInt(seqNum + 1);
+                startSelectedMessage(FIX44MsgTypes.SequenceReset, true);
+                writer.addBoolean(FIX44Tags.GapFillFlag, true);
+                writer.addInteger(FIX44Tags.NewSeqNo, seqNum + 1);
                 sendMessage();
             } else {
                 sendSelectedRequest(true);
@@ -116,27 +114,27 @@ final class FixOutput {
     }
 
     private void sendSelectedRequest(boolean possDup) {
-        formatter.addFields(startSelectedMessage(RequestFormatter.getMsgType(sent.getRequest()), possDup), sent);
+        startSelectedMessage(RequestFormatter.getMsgType(sent.getRequest()), possDup);
+        formatter.addFields(sent);
         sendMessage();
     }
 
-    private FIXMessage startSessionMessage(char msgType) {
+    private void startSessionMessage(char msgType) {
         sent.addSessionMessage(clock.getWallClockNs());
-        return startSelectedMessage(msgType, false);
+        startSelectedMessage(msgType, false);
     }
 
-    private FIXMessage startSelectedMessage(char msgType, boolean possDup) {
-        FIXMessage message = writer.startMessage(
+    private void startSelectedMessage(char msgType, boolean possDup) {
+        writer.startMessage(
                 msgType,
                 credentials.username(),
                 MessageWriter.EXCHANGE_COMP_ID,
                 sent.getMsgSeqNum(),
                 possDup ? clock.getWallClockNs() : sent.getSendingTimeNs());
         if (possDup) {
-            message.addField(FIX44Tags.PossDupFlag).setBoolean(true);
+            writer.addBoolean(FIX44Tags.PossDupFlag, true);
             writer.addTimestamp(FIX44Tags.OrigSendingTime, sent.getSendingTimeNs());
         }
-        return message;
     }
 
     private void sendMessage() {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.load.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
@@ -30,32 +29,31 @@ final class RequestFormatter {
         };
     }
 
-    /** Adds the fields of the selected request of {@code sent} to {@code message}, which the writer has started. */
-    void addFields(FIXMessage message, SentMessages sent) {
+    /** Adds the fields of the selected request of {@code sent} to the message that the writer has started. */
+    void addFields(SentMessages sent) {
         RequestDecoder request = sent.getRequest();
         if (sent.isRetry()) {
-            message.addField(FIX44Tags.PossResend).setBoolean(true);
+            writer.addBoolean(FIX44Tags.PossResend, true);
         }
         boolean isEnter = request.action() == Action.ENTER;
         long firstOrderId = isEnter ? request.orderId() : request.firstOrderId();
-        message.addField(FIX44Tags.ClOrdID)
-                .setString(clOrdIds.formatIds(request.requestId(), request.orderId(), firstOrderId));
+        writer.addString(FIX44Tags.ClOrdID, clOrdIds.formatIds(request.requestId(), request.orderId(), firstOrderId));
         if (!isEnter) {
-            message.addField(FIX44Tags.OrigClOrdID)
-                    .setString(clOrdIds.formatIds(sent.getTargetRequestId(), firstOrderId, firstOrderId));
+            writer.addString(
+                    FIX44Tags.OrigClOrdID, clOrdIds.formatIds(sent.getTargetRequestId(), firstOrderId, firstOrderId));
         }
         writer.addSymbol(request.symbol());
-        message.addField(FIX44Tags.Side).setChar(request.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
+        writer.addChar(FIX44Tags.Side, request.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
         writer.addTimestamp(FIX44Tags.TransactTime, sent.getSendingTimeNs());
         if (request.action() != Action.CANCEL) {
-            message.addField(FIX44Tags.OrderQty).setInt(request.quantity());
-            message.addField(FIX44Tags.OrdType).setChar(OrdTypeValues.Limit);
+            writer.addInteger(FIX44Tags.OrderQty, request.quantity());
+            writer.addChar(FIX44Tags.OrdType, OrdTypeValues.Limit);
             writer.addPrice(FIX44Tags.Price, request.price());
-            message.addField(FIX44Tags.TimeInForce)
-                    .setChar(
-                            request.timeInForce() == TimeInForce.DAY
-                                    ? TimeInForceValues.Day
-                                    : TimeInForceValues.ImmediateOrCancel);
+            writer.addChar(
+                    FIX44Tags.TimeInForce,
+                    request.timeInForce() == TimeInForce.DAY
+                            ? TimeInForceValues.Day
+                            : TimeInForceValues.ImmediateOrCancel);
         }
     }
 }
