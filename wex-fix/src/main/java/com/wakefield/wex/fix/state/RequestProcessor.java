@@ -26,6 +26,7 @@ final class RequestProcessor {
 
     private final FixState state;
     private final Outbox outbox;
+    private long targetFingerprint;
 
     RequestProcessor(FixState state, Outbox outbox) {
         this.state = state;
@@ -35,12 +36,15 @@ final class RequestProcessor {
     void onRequest(SessionState session, FixRequestInputDecoder input) {
         state.getListener().onRequestInput();
         session.nextInboundSeqNum = input.msgSeqNum() + 1;
+        targetFingerprint =
+                input.msgType() == FIX44MsgTypes.NewOrderSingle ? 0 : ClOrdIds.computeTargetFingerprint(input);
         if (input.msgType() == FIX44MsgTypes.OrderStatusRequest) {
             onStatusRequest(session, input);
             return;
         }
         Action action = input.request().action();
         long fingerprint = ClOrdIds.computeFingerprint(input);
+        prefetchSlots(session, action, fingerprint);
         if (session.usedClOrdIds.contains(fingerprint)) {
             onDuplicate(session, input, fingerprint);
             return;
@@ -122,7 +126,7 @@ final class RequestProcessor {
     }
 
     private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long fingerprint, short reason) {
-        Order order = findTarget(session, input);
+        Order order = findTarget(session);
         if (order == null || !order.isOpen()) {
             sendReject(session, input, order, (order == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
             return;
@@ -151,7 +155,7 @@ final class RequestProcessor {
 
     private void onDuplicate(SessionState session, FixRequestInputDecoder input, long fingerprint) {
         boolean isNewOrder = input.request().action() == Action.ENTER;
-        Order order = isNewOrder ? session.getOwnOrders().findByFingerprint(fingerprint) : findTarget(session, input);
+        Order order = isNewOrder ? session.getOwnOrders().findByFingerprint(fingerprint) : findTarget(session);
         if (isNewOrder && order != null && Booleans.decode(input.possResend())) {
             outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
             outbox.setOrder(order);
@@ -162,7 +166,7 @@ final class RequestProcessor {
     }
 
     private void onStatusRequest(SessionState session, FixRequestInputDecoder input) {
-        Order order = findTarget(session, input);
+        Order order = findTarget(session);
         FixOrderMessageEncoder message =
                 outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
         ClOrdIds.copyIdToOrig(input, message);
@@ -180,8 +184,19 @@ final class RequestProcessor {
         state.getListener().onRequest(session, session.pendingRequests.add(input, firstOrderId, symbol));
     }
 
-    private static @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
-        return session.getOwnOrders().findByFingerprint(ClOrdIds.computeTargetFingerprint(input));
+    private void prefetchSlots(SessionState session, Action action, long fingerprint) {
+        OrderTable orders = session.getOwnOrders();
+        session.usedClOrdIds.prefetch(fingerprint);
+        orders.prefetchFingerprint(fingerprint);
+        if (action == Action.ENTER) {
+            orders.prefetchFirstOrderId(session.getNextRequestId());
+        } else {
+            orders.prefetchFingerprint(targetFingerprint);
+        }
+    }
+
+    private @Nullable Order findTarget(SessionState session) {
+        return session.getOwnOrders().findByFingerprint(targetFingerprint);
     }
 
     private static boolean hasSameTerms(FixRequestInputDecoder replace, FixOrderDecoder order) {
