@@ -35,6 +35,9 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     /** An election disconnects every member, and FIX engines take seconds to reconnect. A crash is noticed at once. */
     private static final long PAUSE_TOLERANCE_NS = SECONDS.toNanos(2);
 
+    /** Each poll takes 1 to 2 microseconds. See journal/fix-load.md. */
+    private static final int MAX_ACK_POLL_COUNT = 32;
+
     private final EventLoop loop;
     private final FixState.Day day;
     private final Optional<SSLContext> tlsContext;
@@ -97,10 +100,22 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     }
 
     private int doWork(long nowNs) {
+        memoryReserver.poll();
+        int workCount = applyAndSend(nowNs);
+        // Other sockets would delay the acknowledgement by a whole iteration, twice for each request.
+        for (int pollCount = 0;
+                pollCount < MAX_ACK_POLL_COUNT && server != null && server.isAckImminent();
+                pollCount++) {
+            replica.readPeerInput();
+            workCount += applyAndSend(loop.getNowNs());
+        }
+        return workCount;
+    }
+
+    private int applyAndSend(long nowNs) {
         if (server != null) {
             deliveredPosition = replica.getEndPosition();
         }
-        memoryReserver.poll();
         long appliedPosition = replica.getAppliedPosition();
         int workCount = replica.doWork(nowNs);
         // One call applies less than the sockets can deliver in an iteration. A backlog of saved entries would make

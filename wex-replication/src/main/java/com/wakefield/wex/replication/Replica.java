@@ -154,6 +154,16 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         protocol.sealEntry();
     }
 
+    /** Reads the peers' input now, so that {@link #doWork} can apply an entry in the iteration that wrote it. */
+    public void readPeerInput() {
+        for (int index = 0; index < peerSet.getPeers().size(); index++) {
+            Peer peer = peerSet.getPeers().get(index);
+            if (peer.isConnected()) {
+                peer.getConnection().readInput();
+            }
+        }
+    }
+
     /** Halts the set if this is the primary of {@code epoch} and lacks an entry that a consumer has seen as saved. */
     public void verifySeenEntry(long epoch, JournalEnd seenEnd) {
         if (canAppend(epoch) && !storage.getJournal().getIndex().contains(seenEnd)) {

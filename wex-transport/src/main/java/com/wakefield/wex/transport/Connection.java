@@ -40,6 +40,7 @@ public final class Connection {
     private final FrameReader.PartialFrame partialFrame = new FrameReader.PartialFrame();
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
     private final RoundTripProbe probe = new RoundTripProbe(this);
+    private final SocketHandler socketHandler = new SocketHandler();
     private final Timer heartbeatTimer;
     private ConnectionHandler handler;
     private State state = State.AUTHENTICATING;
@@ -60,7 +61,7 @@ public final class Connection {
         this.lastFrameNs = loop.refreshTime();
         this.heartbeatTimer = loop.createTimer(this::checkHeartbeats);
         heartbeatTimer.scheduleRepeating(options.heartbeatIntervalNs());
-        socket.setHandler(new SocketHandler());
+        socket.setHandler(socketHandler);
     }
 
     /** Appends a message. The caller must set every field of {@code encoder} before it uses this connection again. */
@@ -134,6 +135,13 @@ public final class Connection {
     public void flushUnlessPaced() {
         if (!paced) {
             flush();
+        }
+    }
+
+    /** Reads the socket now instead of in the next iteration. Must not be called from a frame handler. */
+    public void readInput() {
+        if (state == State.OPEN && readEnabled) {
+            socketHandler.onReadable();
         }
     }
 

@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.transport.BaseLatency;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import org.agrona.collections.LongArrayQueue;
@@ -20,48 +18,25 @@ final class AdmissionControl {
      */
     private static final int UNTIMED_REQUEST_COUNT = 32;
 
-    /** A network's round trip varies up to about this multiple of its lowest. */
-    private static final int JITTER_FACTOR = 3;
-
     private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
     private static final long MAX_STALL_NS = MILLISECONDS.toNanos(100);
     private static final long UNTIMED = Long.MAX_VALUE;
 
     private final EventLoop loop;
-    private final Replica<?> replica;
-    private final BaseLatency saveLatency = new BaseLatency();
+    private final SaveLatency saveLatency;
     private final LongArrayQueue unsavedArrivalTimesNs = new LongArrayQueue();
-    // The end and the time of each iteration's entries.
-    private final LongArrayQueue unsavedEndPositions = new LongArrayQueue();
-    private final LongArrayQueue unsavedWriteTimesNs = new LongArrayQueue();
     private long savedArrivalNs;
-    private long endPosition;
-    private boolean stalled;
 
-    AdmissionControl(EventLoop loop, Replica<?> replica) {
+    AdmissionControl(EventLoop loop, SaveLatency saveLatency) {
         this.loop = loop;
-        this.replica = replica;
-        this.endPosition = replica.getEndPosition();
-    }
-
-    /** Measures the time that saving an entry takes. Call this after applying entries. */
-    void poll(long nowNs) {
-        if (replica.getEndPosition() > endPosition) {
-            endPosition = replica.getEndPosition();
-            unsavedEndPositions.addLong(endPosition);
-            unsavedWriteTimesNs.addLong(nowNs);
-        }
-        while (!unsavedEndPositions.isEmpty() && unsavedEndPositions.peekLong() <= replica.getAppliedPosition()) {
-            unsavedEndPositions.removeLong();
-            saveLatency.addSample(nowNs - unsavedWriteTimesNs.removeLong(), nowNs);
-        }
-        stalled = !unsavedWriteTimesNs.isEmpty()
-                && nowNs - unsavedWriteTimesNs.peekLong() - getDistanceNs() > MAX_STALL_NS;
+        this.saveLatency = saveLatency;
     }
 
     /** Returns whether an order that has just been read gets busy at once. */
     boolean refusesOrder(long arrivalNs) {
-        return stalled || (hasQueue() && loop.getNowNs() - arrivalNs > MAX_QUEUED_NS);
+        long nowNs = loop.getNowNs();
+        return saveLatency.getUnsavedAgeNs(nowNs) - saveLatency.getDistanceNs() > MAX_STALL_NS
+                || (hasQueue() && nowNs - arrivalNs > MAX_QUEUED_NS);
     }
 
     void onRequestAppended(long arrivalNs) {
@@ -77,16 +52,12 @@ final class AdmissionControl {
         if (savedArrivalNs == UNTIMED) {
             return true;
         }
-        long queuedNs = Math.max(0, loop.refreshTime() - savedArrivalNs - getDistanceNs());
+        long queuedNs = Math.max(0, loop.refreshTime() - savedArrivalNs - saveLatency.getDistanceNs());
         loop.getStageLatencies().record(Stage.QUEUE, queuedNs);
         return queuedNs <= MAX_QUEUED_NS;
     }
 
     private boolean hasQueue() {
         return unsavedArrivalTimesNs.size() >= UNTIMED_REQUEST_COUNT;
-    }
-
-    private long getDistanceNs() {
-        return JITTER_FACTOR * saveLatency.getNs();
     }
 }

@@ -33,6 +33,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final Replica<FixState> replica;
     private final FixState state;
     private final InputWriter inputs;
+    private final SaveLatency saveLatency;
     private final AdmissionControl admission;
     private final FixCounters counters;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
@@ -57,7 +58,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.replica = replica;
         this.state = replica.getStateMachine();
         this.inputs = new InputWriter(replica);
-        this.admission = new AdmissionControl(loop, replica);
+        this.saveLatency = new SaveLatency(replica);
+        this.admission = new AdmissionControl(loop, saveLatency);
         this.directory = directory;
         this.counters = counters;
         this.formatter = new MessageFormatter(loop.getClock());
@@ -83,7 +85,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     /** Sends the messages of the entries that were just applied, and returns a work count. */
     public int doWork(long nowNs) {
-        admission.poll(nowNs);
+        saveLatency.poll(nowNs);
         while (!expiredOrders.isEmpty()) {
             inputs.appendBusyReport((int) expiredOrders.pollLong(), expiredOrders.pollLong());
         }
@@ -92,6 +94,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             scheduledSenders.remove().sendMessages();
         }
         return senderCount + inputs.takeAppendedCount();
+    }
+
+    /** Returns whether a backup is about to acknowledge an entry. */
+    public boolean isAckImminent() {
+        return saveLatency.isAckImminent(loop.getNowNs());
     }
 
     /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */
