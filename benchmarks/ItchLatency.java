@@ -59,7 +59,9 @@ record ItchLatency(ClusterConfig cluster, long peakStartNs, long peakEndNs) impl
     public Histogram call() throws IOException {
         Endpoint endpoint = cluster.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
         Credentials account = cluster.getAccounts(AccessProtocol.ITCH).get(0).credentials();
-        Histogram delaysUs = new Histogram(3);
+        // Recording from the start, without resizing, keeps the reader from being recompiled when the peak begins.
+        Histogram delaysUs = new Histogram(NANOS_PER_DAY / 1_000, 3);
+        Histogram warmUpDelaysUs = delaysUs.copy();
         ByteBuffer input = ByteBuffer.allocateDirect(256 * 1024);
         try (SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()))) {
             sendPacket(channel, "L%-6s%-10s%10s%20d".formatted(account.username(), account.password(), "", 0));
@@ -69,7 +71,7 @@ record ItchLatency(ClusterConfig cluster, long peakStartNs, long peakEndNs) impl
                     throw new EOFException("the publisher closed the connection");
                 }
                 nowNs = HighResolutionClock.epochNanos();
-                recordPackets(input.flip(), nowNs, delaysUs);
+                recordPackets(input.flip(), nowNs, nowNs < peakStartNs ? warmUpDelaysUs : delaysUs);
                 if (nowNs - heartbeatNs > HEARTBEAT_INTERVAL_NS) {
                     sendPacket(channel, "R");
                     heartbeatNs = nowNs;
@@ -79,10 +81,10 @@ record ItchLatency(ClusterConfig cluster, long peakStartNs, long peakEndNs) impl
         return delaysUs;
     }
 
-    private void recordPackets(ByteBuffer input, long nowNs, Histogram delaysUs) {
+    private static void recordPackets(ByteBuffer input, long nowNs, Histogram delaysUs) {
         while (input.remaining() > Short.BYTES && input.remaining() >= Short.BYTES + input.getShort(input.position())) {
             int offset = input.position();
-            if (input.get(offset + TYPE_OFFSET) == 'S' && nowNs >= peakStartNs) {
+            if (input.get(offset + TYPE_OFFSET) == 'S') {
                 long timestampNs = input.getLong(offset + TIMESTAMP_OFFSET);
                 delaysUs.recordValue(Math.floorMod(nowNs - timestampNs, NANOS_PER_DAY) / 1_000);
             }

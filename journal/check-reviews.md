@@ -119,3 +119,18 @@ equally strict workload would end the stalls at the thaw. This is not changed ye
 Read by the promise checker, who did not write it and did not rerun seed 12813. **As strict as before.** `RecordBuffer.load` stops at
 its capacity, so a range above 128 KiB could match no journal. The whole range must still be intact in two journals, and end at
 the applied epoch and position.
+
+## The frozen tier's stalling subscribers
+
+Written by the author of the change. `FROZEN_TIER` runs have the default mix again: 60% healthy, 30% slow, and 10% that stall for 5 s at a
+time. The checker is unchanged. The one difference from the workload that failed is that a stall that would end in the last 10.5 s of the
+peak (the freeze and the half second before it) ends with the peak, at the thaw. No feed could meet those deadlines. So every stalling
+subscriber now resumes at the same instant, on relays that have just thawed, and has one second.
+
+No subscriber of the benchmark resumes during the freeze. `shouldCatchUpAtTheThawAfterResumingInAFrozenTier` covers that, with a limit of
+400 ms from the thaw.
+
+| Frozen tier (2,500 subscribers, 150,000/s, 9 cores, one run each) | Catch-up: healthy / slow / stalling | Check |
+|---|---|---|
+| Edge | 212 / 616 / 257 ms | clean |
+| First | 128 / 462 / 215 ms | clean |

@@ -57,12 +57,21 @@ which need a socket each. So a next relay that is frozen, whose kernel still con
 copy of the journal would let them replay earlier, but costs each publisher 45 MB/s of writes at the peak. Reading from a recovering
 replica could show an unsaved entry.
 
+The only publisher, killed after 715 MB of journal at 750,000/s and restarted at once, was current after 13.1 s: 2.7 s to start the
+command and the JVM, 4.5 s of warm-up and 5.8 s of replay. It now skips the warm-up if no other publisher listens, and took 8.6 s (one
+run each). The start alone exceeds the limit. A short run replays its whole journal only because the first checkpoint comes after 1 GiB.
+A replica's snapshot is no newer, and lacks the ITCH messages. I kept the interval, because each checkpoint of a large state reads the
+journal from a backup a second time.
+
 Subscribers of a frozen tier keep trying the other frozen relays: about six timed-out attempts each in ten seconds. They cannot know that
-the others are frozen too, and healthy ones were current 197 ms after the thaw regardless.
+the others are frozen too, and healthy ones were current 197 ms after the thaw regardless. Longer timeouts would give four instead of
+six, but would delay finding a relay that is alive.
 
 ## Changed tests and workloads
 
-- `benchmarks/subscribers` with `FROZEN_TIER` makes the stalling tenth slow instead. Their deadlines fell into the freeze.
+- `benchmarks/subscribers` with `FROZEN_TIER` made the stalling tenth slow instead, because their deadlines fell into the freeze. They
+  are back; see [check-reviews.md](check-reviews.md#the-frozen-tiers-stalling-subscribers).
+- `shouldMoveAwayFromAFrozenNode` is deleted. `shouldLeaveHalfOfTheCatchUpLimitAfterASilentFailure` has the same faults and a shorter limit.
 - A rate-limited load subscriber reads its first 100 ms of bytes as they arrive, instead of waiting 100 ms between handshake messages.
 - `shouldNotGoBackwardsOnARelayThatLags` has shorter waits, because the lagging relay now notices its silence after 250 ms.
 - `shouldDisconnectInsteadOfServingADamagedBlock` restarts the publisher, because recent blocks are served from memory.

@@ -86,8 +86,48 @@ benchmark has had no stalling subscribers since; see [feed-failover.md](feed-fai
 In the quiet 2,500-subscriber run of sitting 3, an entry was matched at the publisher 0.9 ms after its timestamp (p99 4), and a relay had
 it after 11 ms (p99 18, maximum 32). Publishers took 44-56% of a core on average, actives and standbys together.
 
-## What remains
+## Bursts of late books
 
 The timeline of sitting 5 shows late books in bursts 1.45 s apart, in each of which the subscriber thread handles no update for 10 to 30 ms.
 That is the time in which a partition fills a 64 MiB journal segment. The likely cause is the six replicas' background work for a new
-segment on the shared CPUs. I did not test that.
+segment on the shared CPUs. `perf sched` later confirmed it: the longest waits of the publisher, the relay and the subscriber threads,
+6 to 13 ms each, were behind `journal-preallocator` and the C2 compilers.
+
+The following runs had 9 CPUs of a machine at load averages of 25 to 65: one partition at 750,000/s, 4,000 symbols, one publisher, one
+relay and 20 s. Each pair of rows ran alternately. Times are in ms.
+
+| Change | Subscribers | Staleness p99 | ITCH p99 |
+|---|---|---|---|
+| None | 2,500 | 121, 120, 134 | 7.2, 7.9, 9.1 |
+| **Nice 19 for compilers, preallocator, compressor and snapshotter** | 2,500 | 115, 114, 114 | 5.4, 5.5, 6.3 |
+| None | 1,250 | 114, 114 | 4.0, 5.2 |
+| `SCHED_IDLE` for nearly all threads but the loops | 1,250 | 113, 115 | 3.3, 3.5 |
+
+I chose nice 19 for the threads that no request waits for, as an idle-class thread could be starved while it holds a lock. The
+acknowledgements' p99 did not rise: 0.9 to 1.9 ms without it, and 0.6 to 0.8 with it.
+
+The benchmark's ITCH readers also added delay. In one run they reported a maximum of 162 ms, while the publisher's own was under 25 ms.
+They first recorded a value when the peak began, so I infer a recompilation. They now record from the start, in all rows above. The two
+runs before that, with 1,250 subscribers and a profiler attached, had a p99 of 10.8 and 43.6 ms.
+
+## 5,000 subscribers on one core
+
+There the relay is saturated. It makes 48,000 writes and 16,000 reads a second, which take 54% and 8% of its time. Copying and encoding
+books take 18%, and applying differences 6%. Slow readers are 30% of the subscribers and cause half of the reads.
+
+| Change | Writes per second | Relay CPU | Staleness p50 | p99 |
+|---|---|---|---|---|
+| Nice 19 only | 45,000 and 47,700, with rounds missed | 96, 96% | 125, 116 | 151, 180 |
+| While behind, skip every second round of a slow reader; no heartbeats without credit | 46,600 to 47,200 | 87, 91, 94% | 107, 108, 108 | 134, 145, 158 |
+| **And do not answer its pongs with a write** | 43,700, 44,600 | 95, 90% | 109, 107 | 166, 151 |
+
+The median shows that the relay now keeps up. The p99 is still a miss on this busy host, and the last step's gain shows only in the
+writes. Dropping the heartbeats alone changed nothing measurable; I kept it because a subscriber whose pongs are lost now fails over.
+Skipping two rounds of three raised the slow readers' catch-up from 755 to 902 ms. The cost of skipping one is that a subscriber that has
+just resumed counts as slow, so its catch-up on a loaded relay is 200 to 350 ms instead of 110 to 240.
+
+## Why catch-up takes 650 ms
+
+Only the slow readers take that long. One with ten levels needs four reads of 500 bytes, 100 ms apart, for one image of its ten books,
+after up to 280 ms of unread updates. So 400 ms is the floor of this format, and 250 ms would need differences per subscriber. Half the
+window would save about 140 ms and double the pongs, on a relay that is already saturated. Not built.

@@ -231,7 +231,8 @@ final class BinaryFeedServer implements Acceptor {
             if (session != null) {
                 session.runOverdueRound();
             }
-            if (loop.getNowNs() >= heartbeatDueNs) {
+            // A subscriber without credit has updates left to read, unless its pongs are lost and it should fail over.
+            if (loop.getNowNs() >= heartbeatDueNs && (session == null || session.hasCredit())) {
                 connection.append(heartbeatEncoder);
                 postponeHeartbeat();
             }

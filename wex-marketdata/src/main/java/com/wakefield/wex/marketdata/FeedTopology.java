@@ -51,7 +51,7 @@ public final class FeedTopology {
     }
 
     /** Returns the feed endpoints of the other nodes that serve the same books as {@code node}. */
-    List<Endpoint> getSiblings(NodeConfig node) {
+    public List<Endpoint> getSiblings(NodeConfig node) {
         List<NodeConfig> tier =
                 node.kind() == NodeKind.RELAY ? getRelays(node.tier()) : getPublishers(node.partition());
         return orderByPreference(tier, tier.indexOf(node)).stream()

@@ -49,17 +49,6 @@ class FeedFailoverTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0", "relay-2-0"})
-    void shouldMoveAwayFromAFrozenNode(String nodeName) {
-        startFeed(1);
-
-        feed.getProcess(nodeName).pause();
-        feed.tradeFor(100);
-
-        waitUntilAllAreCurrent();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"replica-0-1", "publisher-0-0", "relay-1-0", "relay-2-0"})
     void shouldLeaveHalfOfTheCatchUpLimitAfterASilentFailure(String nodeName) {
         startFeed(1);
 
@@ -156,6 +145,33 @@ class FeedFailoverTest {
         feed.runFor(500);
 
         assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
+    void shouldCatchUpAtTheThawAfterResumingInAFrozenTier() {
+        startFeed(1);
+        List<SimulatedProcess> tier = List.of(feed.getProcess("relay-2-0"), feed.getProcess("relay-2-1"));
+        subscribers.forEach(subscriber -> subscriber.setReadEnabled(false));
+        feed.tradeFor(2_000);
+
+        tier.forEach(SimulatedProcess::pause);
+        subscribers.forEach(subscriber -> subscriber.setReadEnabled(true));
+        feed.tradeFor(1_000);
+        feed.runFor(9_000);
+        tier.forEach(SimulatedProcess::resume);
+        feed.runFor(400);
+
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    @Test
+    void shouldLeaveARelayThatGetsNoPongs() {
+        startFeed(1);
+
+        feed.simulation.getNetwork().getLink("subscriber", "relay-2-0").setBlocked(true);
+        feed.tradeFor(2_000);
+
+        waitUntilAllAreCurrent();
     }
 
     @Test

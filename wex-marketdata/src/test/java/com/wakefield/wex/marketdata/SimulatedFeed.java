@@ -30,7 +30,7 @@ final class SimulatedFeed implements AutoCloseable {
 
     SimulatedFeed(long seed, Integer... relaysPerTier) {
         simulation = new Simulation(seed);
-        cluster = TestClusters.createSimulated(List.of(relaysPerTier));
+        cluster = TestClusters.createCluster(List.of(relaysPerTier));
         cluster.nodes().forEach(node -> startNode(node.name()));
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
     }

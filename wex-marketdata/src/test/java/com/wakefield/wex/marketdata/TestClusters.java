@@ -9,19 +9,11 @@ import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.Credentials;
-import com.wakefield.wex.transport.Endpoint;
-import com.wakefield.wex.transport.Platform;
-import com.wakefield.wex.transport.Socket;
-import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 
 /** Configurations of one partition with two publishers and ten symbols. */
 final class TestClusters {
@@ -36,40 +28,17 @@ final class TestClusters {
 
     private TestClusters() {}
 
-    /** Returns a cluster in which each node has a simulated host of its own name. */
-    static ClusterConfig createSimulated(List<Integer> relaysPerTier) {
-        return createCluster(relaysPerTier, NodeConfig::name, port -> port);
-    }
-
-    /** Returns a cluster with one relay, on free loopback ports. */
-    static ClusterConfig createOnLoopback() {
-        try (Platform platform = new SystemPlatform()) {
-            Endpoint anyPort = new Endpoint("127.0.0.1", 0);
-            return createCluster(
-                    List.of(1),
-                    node -> anyPort.host(),
-                    port -> platform.getNetwork()
-                            .listen(anyPort, Socket::close)
-                            .getEndpoint()
-                            .port());
-        }
-    }
-
     static ClusterConfig removeAccounts(ClusterConfig cluster) {
         return new ClusterConfig(
                 cluster.tradingDay(), cluster.settings(), cluster.nodes(), LISTINGS, List.of(), SECRET);
     }
 
-    private static ClusterConfig createCluster(
-            List<Integer> relaysPerTier,
-            Function<NodeConfig, String> hostMapper,
-            Function<Integer, Integer> portMapper) {
+    /** Returns a cluster in which each node has a host of its own name. */
+    static ClusterConfig createCluster(List<Integer> relaysPerTier) {
         List<NodeConfig> nodes = new ArrayList<>();
         for (NodeConfig node : NodePlanner.planNodes(new NodeCounts(1, 1, 2, relaysPerTier), List.of("host"), 1_000)) {
-            Map<Service, Integer> ports = new TreeMap<>(node.ports());
-            ports.replaceAll((service, port) -> portMapper.apply(port));
             nodes.add(new NodeConfig(
-                    node.name(), node.kind(), hostMapper.apply(node), ports, node.partition(), node.tier(), 1));
+                    node.name(), node.kind(), node.name(), node.ports(), node.partition(), node.tier(), 1));
         }
         List<Account> accounts = List.of(
                 new Account(2, "member-1", AccessProtocol.FEED, FEED_CREDENTIALS),

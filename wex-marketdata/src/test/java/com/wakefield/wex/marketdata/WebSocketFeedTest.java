@@ -19,6 +19,7 @@ import com.wakefield.wex.testsupport.TestCertificate;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.LoopbackNetwork;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.net.Socket;
@@ -28,6 +29,7 @@ import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,8 +67,10 @@ class WebSocketFeedTest {
     @Parameter
     String scheme;
 
-    private final ClusterConfig cluster = TestClusters.createOnLoopback();
-    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final ClusterConfig cluster = TestClusters.createCluster(List.of(1));
+    private final Map<Endpoint, Endpoint> boundEndpoints = new HashMap<>();
+    private final EventLoop loop =
+            new EventLoop(new SystemPlatform(network -> new LoopbackNetwork(network, boundEndpoints)));
     private final MockPartition partition = new MockPartition(TestClusters.LISTINGS);
     private final NodeConfig relay = cluster.getNodes(NodeKind.RELAY).get(0);
     private PublisherNode publisher;
@@ -79,7 +83,7 @@ class WebSocketFeedTest {
                         MockPartition.TRADING_DAY,
                         ClusterFile.DEFAULT_DATA_ROOT,
                         ClusterSettings.DEFAULTS,
-                        TestClusters.createOnLoopback().nodes())
+                        TestClusters.createCluster(List.of(1)).nodes())
                 .write(file);
         Files.writeString(
                 file,
@@ -222,7 +226,7 @@ class WebSocketFeedTest {
 
     /** Sends {@code request}, and returns everything that the relay sends until it closes the connection. */
     private String exchangeText(boolean usesTls, String request) throws Exception {
-        Endpoint endpoint = relay.getEndpoint(Service.WEBSOCKET);
+        Endpoint endpoint = getWebSocketEndpoint();
         SocketFactory factory = usesTls ? createClientContext().getSocketFactory() : SocketFactory.getDefault();
         FutureTask<byte[]> response = new FutureTask<>(() -> {
             try (Socket socket = factory.createSocket(endpoint.host(), endpoint.port())) {
@@ -233,6 +237,10 @@ class WebSocketFeedTest {
         new Thread(response).start();
         waitUntil(response::isDone);
         return new String(response.get(), UTF_8);
+    }
+
+    private Endpoint getWebSocketEndpoint() {
+        return boundEndpoints.get(relay.getEndpoint(Service.WEBSOCKET));
     }
 
     private static SSLContext createClientContext() {
@@ -255,7 +263,7 @@ class WebSocketFeedTest {
         volatile boolean reading = true;
 
         Client(String... requests) {
-            URI uri = URI.create(scheme + "://" + relay.getEndpoint(Service.WEBSOCKET) + "/feed");
+            URI uri = URI.create(scheme + "://" + getWebSocketEndpoint() + "/feed");
             CompletableFuture<WebSocket> opened = HttpClient.newBuilder()
                     .sslContext(createClientContext())
                     .build()

@@ -135,6 +135,8 @@ final class NodeRunner {
                 LOG.info(
                         "warmed up with {} reports",
                         OrderPathWarmUp.run(directory, startConfig, kind, matcherExecutor));
+            } else if (FeedWarmUp.wouldExtendOutage(dataDirectory, startConfig, nodeConfig)) {
+                LOG.info("skipping the warm-up, because no other publisher of the partition is running");
             } else {
                 LOG.info("warmed up with {} books", FeedWarmUp.run(directory, startConfig));
             }
@@ -157,6 +159,7 @@ final class NodeRunner {
 
     private CpuAffinity pinThreads(@Nullable Executor matcherExecutor) {
         CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
+        affinity.deprioritizeBackgroundThreads();
         if (spinNs > 0) {
             affinity.pinCurrentThread();
         } else if (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY) {

@@ -166,7 +166,7 @@ public final class LoadRun implements AutoCloseable {
                 SubscriberLoad feedLoad = subscribers) {
             if (feedLoad != null) {
                 monitorUntil(() -> getElapsedNs() >= traffic.getPeak().startNs());
-                feedLoad.markPeakStart();
+                feedLoad.markPeakStart(traffic.getPeak().endNs() - getElapsedNs());
                 monitorUntil(() -> getElapsedNs() >= traffic.getPeak().endNs() || hasFinishedSending());
                 feedLoad.markPeakEnd();
             }

@@ -58,11 +58,14 @@ public final class CreditWindow {
         return pingPosition;
     }
 
-    /** Returns whether the last pong showed a backlog, of which a third of the window or more is still unread. */
+    /** Returns whether the last pong showed a backlog. */
     boolean isReadingSlowly() {
-        return sentPosition - acknowledgedPosition >= windowBytes / 3
-                && backlogged
-                && lastPongIntervalNs > BACKLOG_ROUND_TRIP_NS;
+        return backlogged && lastPongIntervalNs > BACKLOG_ROUND_TRIP_NS;
+    }
+
+    /** Returns whether less than a third of the window is unread. */
+    boolean isNearlyDrained() {
+        return sentPosition - acknowledgedPosition < windowBytes / 3;
     }
 
     /** Returns credit up to {@code position}. Ignores an unsolicited pong, which WebSocket clients may send. */

@@ -18,12 +18,16 @@ final class RoundScheduler {
     private static final int MIN_PHASE_SPACING_MS = 2;
     private static final int MAX_PHASE_COUNT = 256;
 
+    /** The node counts as behind for this long after rounds have queued up, so that it has slack for the next delay. */
+    private static final long BEHIND_HOLD_NS = MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final Map<Schedule, Group> groups = new HashMap<>();
     private final ArrayDeque<Group> idleGroups = new ArrayDeque<>();
     private final ArrayDeque<Group> dueGroups = new ArrayDeque<>();
     private final Timer roundTimer;
     private long addedSessionCount;
+    private long behindUntilNs = Long.MIN_VALUE;
 
     private record Schedule(int intervalMs, long phaseMs) {}
 
@@ -45,6 +49,10 @@ final class RoundScheduler {
         while (!idleGroups.isEmpty()) {
             idleGroups.remove().scheduleRound();
         }
+    }
+
+    boolean isBehind() {
+        return loop.getNowNs() < behindUntilNs;
     }
 
     /** Runs one group per event loop iteration, so that a node that is behind still reads new books in between. */
@@ -91,6 +99,9 @@ final class RoundScheduler {
         }
 
         private void onDue() {
+            if (!dueGroups.isEmpty()) {
+                behindUntilNs = loop.getNowNs() + BEHIND_HOLD_NS;
+            }
             overdue = true;
             dueGroups.add(this);
             if (!roundTimer.isScheduled()) {
@@ -106,7 +117,7 @@ final class RoundScheduler {
             }
             // Backwards, because a session whose write fails may remove itself.
             for (int index = sessions.size() - 1; index >= 0; index--) {
-                sessions.get(index).startRound();
+                sessions.get(index).onRoundDue();
             }
         }
     }

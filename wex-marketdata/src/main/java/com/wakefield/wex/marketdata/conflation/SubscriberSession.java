@@ -2,6 +2,7 @@ package com.wakefield.wex.marketdata.conflation;
 
 import static com.wakefield.wex.marketdata.conflation.BookTopics.NO_VERSION;
 import static com.wakefield.wex.marketdata.conflation.SubscriptionTable.NO_ROW;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
@@ -22,6 +23,8 @@ public final class SubscriberSession {
     /** Less than a backlogged subscriber takes to read what remains of its window when it sends a pong. */
     private static final int MAX_DEFERRAL_MS = 125;
 
+    private static final long MIN_SLOW_ROUND_SPACING_NS = MILLISECONDS.toNanos(150);
+
     private final EventLoop loop;
     private final Conflator conflator;
     private final BookTopics topics;
@@ -36,6 +39,7 @@ public final class SubscriberSession {
     private final SubscriptionTable subscriptions = new SubscriptionTable();
     private int nextRow;
     private int roundRemainingCount;
+    private long lastRoundNs;
     private boolean imageScanDue;
     private boolean ranRoundEarly;
 
@@ -89,18 +93,24 @@ public final class SubscriberSession {
     /** The subscriber has read everything before the ping that carried {@code position}. */
     public void onPong(long position) {
         window.onPong(position, loop.getNowNs());
-        if (defersBacklog && !imageScanDue && window.isReadingSlowly()) {
-            // The next round comes before the subscriber runs out of updates, so one write can do for both.
+        if (defersBacklog
+                && !imageScanDue
+                && window.isReadingSlowly()
+                && (!window.isNearlyDrained() || conflator.getScheduler().isBehind())) {
+            // The next round's write can do for both, and usually comes before the subscriber runs out of updates.
             conflator.getScheduler().scheduleRounds();
         } else {
             continueRound();
         }
     }
 
+    public boolean hasCredit() {
+        return window.hasCredit();
+    }
+
     /** Runs the next round now if it is overdue, so that an overloaded node does not spend its writes on heartbeats. */
     public void runOverdueRound() {
         if (roundGroup.isOverdue()) {
-            ranRoundEarly = false;
             startRound();
             ranRoundEarly = true;
         }
@@ -124,12 +134,21 @@ public final class SubscriberSession {
         return subscriptions.getTopicIndex(0) + subscriptions.getSentVersion(0) + (window.hasCredit() ? 1 : 0);
     }
 
-    void startRound() {
-        if (ranRoundEarly) {
+    /** While the node is behind, a slow reader gets two rounds in one write, so that others are not delayed. */
+    void onRoundDue() {
+        boolean postponed = window.isReadingSlowly()
+                && conflator.getScheduler().isBehind()
+                && loop.getNowNs() - lastRoundNs < MIN_SLOW_ROUND_SPACING_NS;
+        if (ranRoundEarly || postponed) {
             ranRoundEarly = false;
             conflator.getScheduler().scheduleRounds();
-            return;
+        } else {
+            startRound();
         }
+    }
+
+    private void startRound() {
+        lastRoundNs = loop.getNowNs();
         roundRemainingCount = subscriptions.getRowCount();
         continueRound();
     }

@@ -48,6 +48,11 @@ public final class ItchFeed implements AutoCloseable {
         engine.setBookListener(encoder);
     }
 
+    /** Returns whether a publisher has already run on {@code disk} during this trading day. */
+    public static boolean hasLog(Disk disk) {
+        return disk.exists(ItchLog.FILE_NAME);
+    }
+
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
     public void applyEntry(LogRecord entry) {
         encoder.setTimestamp(entry.getTimestampNs());

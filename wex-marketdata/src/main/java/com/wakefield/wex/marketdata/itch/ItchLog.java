@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 final class ItchLog implements PacketSink, AutoCloseable {
-    private static final String FILE_NAME = "itch.log";
+    static final String FILE_NAME = "itch.log";
     private static final int FORMAT_VERSION = 1;
     private static final int BLOCK_LENGTH = 64 * 1024;
     private static final int VERSION_OFFSET = 4;

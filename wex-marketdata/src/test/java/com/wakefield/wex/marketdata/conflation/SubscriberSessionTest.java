@@ -13,14 +13,17 @@ import com.wakefield.wex.testsupport.Simulation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriberSessionTest {
@@ -68,6 +71,30 @@ class SubscriberSessionTest {
         IntStream.range(0, 500).forEach(index -> runMillisecond(tradeHotSymbol));
 
         assertThat(reader.sentSymbols.subList(0, 2)).contains(quietSymbol);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,32,50", "true,24,27"})
+    void shouldCombineOnlyASlowReadersRoundsAndOnlyWhileBehind(boolean behind, int minWriteCount, int maxWriteCount) {
+        Reader slow = new Reader(Symbols.ALL, 100);
+        List<Reader> healthy =
+                Stream.generate(() -> new Reader(SYMBOLS.get(0), 100)).limit(10).toList();
+
+        for (int elapsedMs = 0; elapsedMs < 5_000; elapsedMs++) {
+            if (behind && elapsedMs % 10 != 0) {
+                process.pause();
+            } else {
+                process.resume();
+            }
+            runMillisecond(() -> {
+                SYMBOLS.forEach(this::markChanged);
+                slow.readBytes(5);
+                healthy.forEach(reader -> reader.readBytes(10_000));
+            });
+        }
+
+        assertThat(healthy).allMatch(reader -> reader.writeTimesMs.size() >= 50);
+        assertThat(slow.writeTimesMs).hasSizeBetween(minWriteCount, maxWriteCount);
     }
 
     @Test
@@ -142,7 +169,8 @@ class SubscriberSessionTest {
     }
 
     private final class Reader implements UpdateSink {
-        final SubscriberSession session = conflator.openSession(new Conflation(10, 0), encodings, this);
+        final SubscriberSession session;
+        final Set<Long> writeTimesMs = new HashSet<>();
         final List<Long> sentSymbols = new ArrayList<>();
         final Queue<Long> pings = new ArrayDeque<>();
         SubscribeRejectReason rejection;
@@ -150,6 +178,11 @@ class SubscriberSessionTest {
         long readPosition;
 
         Reader(long symbol) {
+            this(symbol, 0);
+        }
+
+        Reader(long symbol, int intervalMs) {
+            session = conflator.openSession(new Conflation(10, intervalMs), encodings, this);
             runMillisecond(() -> session.subscribe(symbol, 0));
         }
 
@@ -163,6 +196,7 @@ class SubscriberSessionTest {
         @Override
         public void sendBook(DirectBuffer encodedBook, long changedSinceNs) {
             sentSymbols.add(encodedBook.getLong(0));
+            writeTimesMs.add(simulation.getNowNs() / 1_000_000);
             sentPosition += encodedBook.capacity();
         }
 

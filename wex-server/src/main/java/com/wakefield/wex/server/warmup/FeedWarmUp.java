@@ -15,11 +15,17 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.LoopbackNetwork;
 import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -36,6 +42,7 @@ public final class FeedWarmUp {
     private static final int BOOK_COUNT = 200_000;
     private static final long TIMEOUT_NS = SECONDS.toNanos(6);
 
+    private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int SUBSCRIBER_COUNT = 50;
     private static final int SYMBOLS_PER_SUBSCRIBER = 10;
 
@@ -59,6 +66,21 @@ public final class FeedWarmUp {
      */
     public static long run(Path directory, ClusterConfig realConfig) {
         return PrivateCluster.runSilently(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
+    }
+
+    /** Returns whether {@code node} is a publisher that restarts while no other one of its partition is listening. */
+    public static boolean wouldExtendOutage(Path dataDirectory, ClusterConfig cluster, NodeConfig node) {
+        return ItchFeed.hasLog(new FileSystemDisk(dataDirectory))
+                && new FeedTopology(cluster).getSiblings(node).stream().noneMatch(FeedWarmUp::isListening);
+    }
+
+    private static boolean isListening(Endpoint endpoint) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private long runFeed(Path directory) {

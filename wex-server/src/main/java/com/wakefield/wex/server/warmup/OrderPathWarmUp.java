@@ -15,6 +15,7 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.LoopbackNetwork;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.nio.file.Path;
 import java.util.ArrayList;

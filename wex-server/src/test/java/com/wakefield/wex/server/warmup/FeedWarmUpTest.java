@@ -4,18 +4,53 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FeedWarmUpTest {
+    private static final String HOST = "127.0.0.1";
+
     @Test
     void shouldDeliverBooksPrivatelyAndLeaveNoFiles(@TempDir Path dataDirectory) {
-        ClusterConfig config =
-                new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
-
-        assertThat(FeedWarmUp.run(dataDirectory.resolve("warm-up"), config)).isPositive();
+        assertThat(FeedWarmUp.run(dataDirectory.resolve("warm-up"), createConfig()))
+                .isPositive();
         assertThat(dataDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void shouldBeSkippedOnlyByARestartedPublisherWithoutAStandby(@TempDir Path dataDirectory) throws IOException {
+        try (ServerSocket standbySocket = new ServerSocket(0, 0, InetAddress.getByName(HOST))) {
+            NodeConfig publisher = createPublisher("publisher-0-0", 1);
+            ClusterConfig alone = createConfig(publisher);
+            ClusterConfig withStandby =
+                    createConfig(publisher, createPublisher("publisher-0-1", standbySocket.getLocalPort()));
+            assertThat(FeedWarmUp.wouldExtendOutage(dataDirectory, alone, publisher))
+                    .isFalse();
+
+            Files.createFile(dataDirectory.resolve("itch.log"));
+
+            assertThat(FeedWarmUp.wouldExtendOutage(dataDirectory, alone, publisher))
+                    .isTrue();
+            assertThat(FeedWarmUp.wouldExtendOutage(dataDirectory, withStandby, publisher))
+                    .isFalse();
+        }
+    }
+
+    private static NodeConfig createPublisher(String name, int feedPort) {
+        return new NodeConfig(name, NodeKind.PUBLISHER, HOST, Map.of(Service.FEED, feedPort), 0, 0, 1);
+    }
+
+    private static ClusterConfig createConfig(NodeConfig... nodes) {
+        return new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(nodes), List.of(), List.of(), "secret");
     }
 }

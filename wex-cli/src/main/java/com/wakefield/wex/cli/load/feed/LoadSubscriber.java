@@ -72,7 +72,11 @@ final class LoadSubscriber implements FeedListener {
         stallTimer.cancel();
     }
 
-    void startCatchUp(long wallClockNs) {
+    void onPeakEnd(long wallClockNs) {
+        boolean isStallHeld = stalled && !stallTimer.isScheduled();
+        if (isStallHeld) {
+            toggleStall();
+        }
         catchUpStartNs = wallClockNs;
     }
 
@@ -133,13 +137,16 @@ final class LoadSubscriber implements FeedListener {
     }
 
     private void toggleStall() {
+        if (stalled && thread.holdsStalls()) {
+            return;
+        }
         stalled = !stalled;
         client.setReadEnabled(!stalled);
         if (stalled) {
             history.recordReadingStopped(plan.index(), loop.getNowNs());
         } else {
             history.recordReadingResumed(plan.index(), loop.getNowNs());
-            startCatchUp(loop.getClock().getWallClockNs());
+            catchUpStartNs = loop.getClock().getWallClockNs();
         }
         stallTimer.schedule(MILLISECONDS.toNanos(plan.group().stallMs()));
     }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.load.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.CsvReader;
 import com.wakefield.wex.config.InputException;
@@ -15,9 +17,17 @@ import java.util.Map;
  * @param deepPercent the share of subscribers that take ten levels instead of the top of book
  * @param readBytesPerSecond 0 for no limit
  * @param stallMs each subscriber alternately reads and stops reading for this long; 0 for no stalls
+ * @param stallHoldMs a stall that would end less than this long before the end of the peak lasts until then
  */
 public record SubscriberGroup(
-        String name, int count, int symbolCount, int deepPercent, int intervalMs, int readBytesPerSecond, int stallMs) {
+        String name,
+        int count,
+        int symbolCount,
+        int deepPercent,
+        int intervalMs,
+        int readBytesPerSecond,
+        int stallMs,
+        int stallHoldMs) {
     public static final int ALL_SYMBOLS = 0;
 
     private static final int MAX_COUNT = 1_000_000;
@@ -58,6 +68,11 @@ public record SubscriberGroup(
         return readBytesPerSecond == 0 && stallMs == 0;
     }
 
+    /** Returns whether a stall that is due to end {@code untilPeakEndNs} before the end of the peak continues. */
+    boolean holdsStall(long untilPeakEndNs) {
+        return stallHoldMs > 0 && untilPeakEndNs < MILLISECONDS.toNanos(stallHoldMs);
+    }
+
     private static SubscriberGroup createDefault(String name, int count, int readBytesPerSecond, int stallMs) {
         return new SubscriberGroup(
                 name,
@@ -66,7 +81,8 @@ public record SubscriberGroup(
                 DEFAULT_DEEP_PERCENT,
                 DEFAULT_INTERVAL_MS,
                 readBytesPerSecond,
-                stallMs);
+                stallMs,
+                0);
     }
 
     private static SubscriberGroup readRow(CsvReader csv) {
@@ -78,7 +94,8 @@ public record SubscriberGroup(
                 readOptionalInt(csv, "deep_percent", 0, 100, DEFAULT_DEEP_PERCENT),
                 readOptionalInt(csv, "interval_ms", 0, Conflation.MAX_INTERVAL_MS, DEFAULT_INTERVAL_MS),
                 readOptionalInt(csv, "read_bytes_per_second", MIN_READ_BYTES_PER_SECOND, Integer.MAX_VALUE, 0),
-                readOptionalInt(csv, "stall_ms", 0, MAX_STALL_MS, 0));
+                readOptionalInt(csv, "stall_ms", 0, MAX_STALL_MS, 0),
+                readOptionalInt(csv, "stall_hold_ms", 0, MAX_STALL_MS, 0));
     }
 
     private static int readOptionalInt(CsvReader csv, String columnName, int min, int max, int defaultValue) {

@@ -68,11 +68,12 @@ public final class SubscriberLoad implements AutoCloseable {
     /** Spreads the threads over the shared CPUs that publishers and relays have left free. */
     public void pinThreads(CpuAffinity affinity) {
         threads.forEach(thread -> thread.runAndWait(affinity::pinToSharedCpu));
+        affinity.deprioritizeBackgroundThreads();
     }
 
-    /** Starts to sample staleness. */
-    public void markPeakStart() {
-        threads.forEach(SubscriberThread::markPeakStart);
+    /** Starts to sample staleness, in a peak that is planned to last {@code durationNs}. */
+    public void markPeakStart(long durationNs) {
+        threads.forEach(thread -> thread.markPeakStart(durationNs));
     }
 
     /** Stops sampling staleness, and starts every subscriber's catch-up time. Only the first call has an effect. */

@@ -42,6 +42,7 @@ final class SubscriberThread {
     private final CompletableFuture<Void> ended;
     private int connectedCount;
     private String lastError = "the relays have no current books";
+    private long peakEndNs;
     private boolean inPeak;
     private boolean stopped;
 
@@ -76,8 +77,11 @@ final class SubscriberThread {
         joinFuture(CompletableFuture.anyOf(CompletableFuture.runAsync(task, loop::execute), ended));
     }
 
-    void markPeakStart() {
-        loop.execute(() -> inPeak = true);
+    void markPeakStart(long durationNs) {
+        loop.execute(() -> {
+            inPeak = true;
+            peakEndNs = loop.getNowNs() + durationNs;
+        });
     }
 
     /** Starts the catch-up of every subscriber. */
@@ -87,7 +91,7 @@ final class SubscriberThread {
         loop.execute(() -> {
             inPeak = false;
             history.recordLoadEased(nowNs);
-            subscribers.forEach(subscriber -> subscriber.startCatchUp(wallClockNs));
+            subscribers.forEach(subscriber -> subscriber.onPeakEnd(wallClockNs));
         });
     }
 
@@ -132,6 +136,11 @@ final class SubscriberThread {
 
     boolean isInPeak() {
         return inPeak;
+    }
+
+    /** Returns whether a stall that is due to end now continues until the end of the peak. */
+    boolean holdsStalls() {
+        return inPeak && getGroup().holdsStall(peakEndNs - loop.getNowNs());
     }
 
     void onSubscriberConnected() {

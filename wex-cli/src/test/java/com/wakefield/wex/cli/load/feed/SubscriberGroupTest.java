@@ -32,8 +32,17 @@ class SubscriberGroupTest {
 
         assertThat(groups)
                 .containsExactly(
-                        new SubscriberGroup("vendors", 2, SubscriberGroup.ALL_SYMBOLS, 10, 100, 0, 0),
-                        new SubscriberGroup("phones", 30, 5, 10, 100, 0, 3_000));
+                        new SubscriberGroup("vendors", 2, SubscriberGroup.ALL_SYMBOLS, 10, 100, 0, 0, 0),
+                        new SubscriberGroup("phones", 30, 5, 10, 100, 0, 3_000, 0));
+    }
+
+    @Test
+    void shouldHoldOnlyTheStallsThatEndNearTheEndOfThePeak() throws IOException {
+        List<SubscriberGroup> groups = readGroups("group,count,stall_ms,stall_hold_ms\nheld,1,5000,2\nplain,1,5000,");
+
+        assertThat(groups).map(group -> group.holdsStall(2_000_000)).containsExactly(false, false);
+        assertThat(groups).map(group -> group.holdsStall(1_999_999)).containsExactly(true, false);
+        assertThat(groups).map(group -> group.holdsStall(-1)).containsExactly(true, false);
     }
 
     @ParameterizedTest
@@ -53,7 +62,7 @@ class SubscriberGroupTest {
 
     @Test
     void shouldDrawDistinctSymbolsWhenOneHasAllTheWeight() {
-        SubscriberGroup group = new SubscriberGroup("screens", 1, 3, 0, 100, 0, 0);
+        SubscriberGroup group = new SubscriberGroup("screens", 1, 3, 0, 100, 0, 0, 0);
 
         SubscriberPlan plan = SubscriberPlan.draw(
                 0, group, List.of(1L, 2L, 3L, 4L), new double[] {0, 0, 1, 1}, new SplittableRandom(1));

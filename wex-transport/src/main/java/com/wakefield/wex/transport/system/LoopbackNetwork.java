@@ -1,4 +1,4 @@
-package com.wakefield.wex.server.warmup;
+package com.wakefield.wex.transport.system;
 
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Maps the endpoints of a private cluster to loopback ports that the operating system assigns. */
-final class LoopbackNetwork implements Network {
+public final class LoopbackNetwork implements Network {
     /** Listening here takes a free port, and connecting here is refused. */
     private static final Endpoint UNBOUND = new Endpoint("127.0.0.1", 0);
 
@@ -15,7 +15,7 @@ final class LoopbackNetwork implements Network {
     private final Map<Endpoint, Endpoint> boundEndpoints;
 
     /** {@code boundEndpoints} is shared by the nodes of the cluster, which must all run on one thread. */
-    LoopbackNetwork(Network network, Map<Endpoint, Endpoint> boundEndpoints) {
+    public LoopbackNetwork(Network network, Map<Endpoint, Endpoint> boundEndpoints) {
         this.network = network;
         this.boundEndpoints = boundEndpoints;
     }
