@@ -183,7 +183,7 @@ final class MarketControl {
     }
 
     private void recordStatusEvent(OrderBook book, long symbolSequence) {
-        Book.setLastEvent(state.bookTable.getAddress(book.getListingIndex()), symbolSequence, reports.getTimestampNs());
+        Book.setLastEvent(book.getAddress(), symbolSequence, reports.getTimestampNs());
         if (bookListener != null) {
             bookListener.onStatusChanged(book);
         }

@@ -143,20 +143,20 @@ final class MarketState implements AutoCloseable {
     }
 
     /** Makes an order reachable by cancels. Its first order ID must be the session's highest in that symbol. */
-    void registerOrder(Session session, int handle, long order) {
+    void registerOrder(Session session, long bucket, int handle, long order) {
         int listingIndex = Order.getListingIndex(order);
         if (!session.hasOrderList(listingIndex)) {
             session.growOrderLists(memory, books.size());
         }
         OrderList.append(orders, session.getOrderList(listingIndex), Order.SESSION_LINKS_OFFSET, handle, order);
-        orderIndex.add(handle, order);
+        orderIndex.add(bucket, handle, order);
         session.openOrderCount++;
     }
 
     /** Reverses {@link #registerOrder} and frees the record of an order that has left its book. */
-    void releaseOrder(Session session, int handle, long order) {
+    void releaseOrder(Session session, long bucket, int handle, long order) {
         OrderList.remove(orders, session.getOrderList(Order.getListingIndex(order)), Order.SESSION_LINKS_OFFSET, order);
-        orderIndex.remove(handle, order);
+        orderIndex.remove(bucket, handle, order);
         session.openOrderCount--;
         orders.free(handle);
     }

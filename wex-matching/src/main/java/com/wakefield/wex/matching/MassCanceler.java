@@ -79,8 +79,8 @@ final class MassCanceler {
             } else if (massCancel.canceledCount == stepEndCount) {
                 return false;
             } else {
-                matcher.cancelDownTo(
-                        session, state.bookTable.getAddress(massCancel.nextListingIndex), handle, 0, massCancel.reason);
+                matcher.cancelRestingOrder(
+                        state.bookTable.getAddress(massCancel.nextListingIndex), handle, massCancel.reason);
                 massCancel.canceledCount++;
             }
         }

@@ -22,8 +22,8 @@ final class Matcher {
         this.state = state;
         this.orders = state.orders;
         this.reports = reports;
-        protections = new Protections(state);
         sweepPrefetcher = new SweepPrefetcher(state);
+        protections = new Protections(state, sweepPrefetcher);
     }
 
     void setBookListener(@Nullable BookListener bookListener) {
@@ -55,7 +55,7 @@ final class Matcher {
             matchImmediateOrder(session, request, book, order);
         }
         if (Order.getOpenQuantity(order) > 0) {
-            state.registerOrder(session, handle, order);
+            state.registerOrder(session, request.bucket, handle, order);
             state.levels.addOrder(Book.getSide(book, request.side), handle, order, price);
             publishAddition(order, price);
         } else {
@@ -67,12 +67,19 @@ final class Matcher {
         long book = state.bookTable.getAddress(request.listingIndex);
         int handle = findTargetOrRefuse(session, request, RequestValidator.validateCancel(request));
         if (handle != NULL) {
-            cancelDownTo(session, book, handle, request.quantity, Reason.NONE);
+            cancelDownTo(session, book, request.bucket, handle, request.quantity, Reason.NONE);
         }
     }
 
+    /** Cancels all shares of a resting order that no request names. */
+    void cancelRestingOrder(long book, int handle, Reason reason) {
+        long order = orders.getAddress(handle);
+        cancelDownTo(
+                state.getSession(Order.getSession(order)), book, state.orderIndex.getBucket(order), handle, 0, reason);
+    }
+
     /** Cancels the shares of a resting order that exceed {@code totalQuantity}, earlier fills included. */
-    void cancelDownTo(Session session, long book, int handle, int totalQuantity, Reason reason) {
+    private void cancelDownTo(Session session, long book, long bucket, int handle, int totalQuantity, Reason reason) {
         long order = orders.getAddress(handle);
         long side = Book.getSide(book, Order.getSide(order));
         int price = Order.getPrice(order);
@@ -81,7 +88,7 @@ final class Matcher {
         Book.recordEvent(book, reports.getTimestampNs());
         reports.reportCanceled(session, book, order, canceledQuantity, price, reason);
         publishReduction(order, canceledQuantity);
-        releaseIfClosed(session, handle, order);
+        releaseIfClosed(session, bucket, handle, order);
     }
 
     void replaceOrder(Session session, Request request) {
@@ -115,7 +122,7 @@ final class Matcher {
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
             reenterOrder(session, book, handle, price, previousExchangeOrderId);
         }
-        releaseIfClosed(session, handle, order);
+        releaseIfClosed(session, request.bucket, handle, order);
     }
 
     private Reason checkEnter(Session session, Request request) {
@@ -186,7 +193,7 @@ final class Matcher {
             reports.reportRefused(session, request, ReportType.REJECTED, rejectReason);
             return NULL;
         }
-        int handle = state.orderIndex.find(session.id, request.firstOrderId);
+        int handle = state.orderIndex.findInBucket(request.bucket, session.id, request.firstOrderId);
         if (handle == NULL || Order.getListingIndex(orders.getAddress(handle)) != request.listingIndex) {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return NULL;
@@ -196,11 +203,12 @@ final class Matcher {
 
     private void matchOrder(Session session, long book, long incoming, int price, int limitKey) {
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(incoming));
-        int tradeCount = 0;
+        int visitedCount = 0;
         while (BookSide.getBestKey(oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
-            sweepPrefetcher.prefetchLevels(oppositeSide, tradeCount++);
             long level = state.levels.getBestLevel(oppositeSide);
             int restingHandle = OrderList.getFirst(level);
+            sweepPrefetcher.prefetchOrders(
+                    oppositeSide, restingHandle, visitedCount++, Order.getOpenQuantity(incoming));
             long resting = orders.getAddress(restingHandle);
             int selfTradeFlags = session.resolveSelfTradeFlags(Order.getFlags(incoming));
             if (selfTradeFlags == OrderFlags.NONE || state.getMemberId(resting) != session.memberId) {
@@ -208,7 +216,7 @@ final class Matcher {
                 continue;
             }
             if ((selfTradeFlags & OrderFlags.CANCEL_OLDEST) != 0) {
-                cancelDownTo(state.getSession(Order.getSession(resting)), book, restingHandle, 0, Reason.SELF_TRADE);
+                cancelRestingOrder(book, restingHandle, Reason.SELF_TRADE);
             }
             if ((selfTradeFlags & OrderFlags.CANCEL_NEWEST) != 0) {
                 cancelIncomingOrder(session, book, incoming, price, Reason.SELF_TRADE);
@@ -237,12 +245,12 @@ final class Matcher {
             bookListener.onOrderExecuted(
                     Order.getListingIndex(resting), Order.getExchangeOrderId(resting), price, quantity, matchId);
         }
-        releaseIfClosed(restingSession, restingHandle, resting);
+        releaseIfClosed(restingSession, state.orderIndex.getBucket(resting), restingHandle, resting);
     }
 
-    private void releaseIfClosed(Session session, int handle, long order) {
+    private void releaseIfClosed(Session session, long bucket, int handle, long order) {
         if (Order.getOpenQuantity(order) == 0) {
-            state.releaseOrder(session, handle, order);
+            state.releaseOrder(session, bucket, handle, order);
         }
     }
 

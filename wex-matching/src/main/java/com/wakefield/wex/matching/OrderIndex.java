@@ -19,7 +19,6 @@ final class OrderIndex {
     /** Order IDs that differ only in this many low bits have their buckets in one cache line. */
     private static final int LINE_BITS = 4;
 
-    private static final int INITIAL_BUCKET_COUNT = 64;
     private static final long MIX_MULTIPLIER = 0x9e37_79b9_7f4a_7c15L;
 
     private final long orderIdSeed = ThreadLocalRandom.current().nextLong() | 1;
@@ -38,15 +37,17 @@ final class OrderIndex {
         buckets = new PagedArray(memory, Integer.BYTES);
         buckets.extendTo(0);
         UnsafeApi.putInt(buckets.getAddress(0), NULL);
-        growTo(INITIAL_BUCKET_COUNT);
     }
 
     int getOrderCount() {
         return orderCount;
     }
 
+    /** Splits buckets until there are enough for {@code capacity} orders. {@link #add} never does. */
     void reserveCapacity(int capacity) {
-        growTo(capacity * BUCKETS_PER_ORDER);
+        while (bucketCount < capacity * BUCKETS_PER_ORDER) {
+            splitBucket();
+        }
     }
 
     /** Returns the order's handle, or {@code NULL}. */
@@ -66,13 +67,13 @@ final class OrderIndex {
         return handle;
     }
 
-    void add(int handle, long order) {
-        link(handle, order);
-        reserveCapacity(++orderCount);
+    void add(long bucket, int handle, long order) {
+        link(bucket, handle, order);
+        orderCount++;
     }
 
-    void remove(int handle, long order) {
-        long link = getBucket(Order.getSession(order), Order.getFirstOrderId(order));
+    void remove(long bucket, int handle, long order) {
+        long link = bucket;
         while (UnsafeApi.getInt(link) != handle) {
             link = orders.getAddress(UnsafeApi.getInt(link)) + Order.BUCKET_LINK_OFFSET;
         }
@@ -80,8 +81,7 @@ final class OrderIndex {
         orderCount--;
     }
 
-    private void link(int handle, long order) {
-        long bucket = getBucket(Order.getSession(order), Order.getFirstOrderId(order));
+    private static void link(long bucket, int handle, long order) {
         UnsafeApi.putInt(order + Order.BUCKET_LINK_OFFSET, getFirstInBucket(bucket));
         UnsafeApi.putInt(bucket, handle);
     }
@@ -94,7 +94,11 @@ final class OrderIndex {
         return UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
     }
 
-    /** Returns the address of a key's bucket. */
+    long getBucket(long order) {
+        return getBucket(Order.getSession(order), Order.getFirstOrderId(order));
+    }
+
+    /** Returns the address of a key's bucket, which is valid until the next {@link #reserveCapacity}. */
     long getBucket(int session, long firstOrderId) {
         long seeded = (firstOrderId >>> LINE_BITS) * orderIdSeed + session * sessionSeed;
         int lineHash = (int) (((seeded ^ (seeded >>> Integer.SIZE)) * MIX_MULTIPLIER) >>> Integer.SIZE);
@@ -102,12 +106,6 @@ final class OrderIndex {
         // Drops the highest bit if that bucket does not exist yet, without an unpredictable branch.
         int droppedBitCount = (bucketCount - 1 - index) >>> (Integer.SIZE - 1);
         return buckets.getAddress(index & (bucketMask >>> droppedBitCount));
-    }
-
-    private void growTo(int minBucketCount) {
-        while (bucketCount < minBucketCount) {
-            splitBucket();
-        }
     }
 
     private void splitBucket() {
@@ -121,7 +119,7 @@ final class OrderIndex {
         while (handle != NULL) {
             long order = orders.getAddress(handle);
             int next = getNextInBucket(order);
-            link(handle, order);
+            link(getBucket(order), handle, order);
             handle = next;
         }
     }

@@ -26,7 +26,7 @@ final class PriceLevels {
     private final NativeMemory memory;
     private final RecordPool orders;
     private final PriceTrie trie;
-    private final long[] prefetchedLevels = new long[SweepPrefetcher.LEVELS_PER_BATCH];
+
     private int newWindowCapacity;
 
     PriceLevels(NativeMemory memory, RecordPool orders, PriceTrie trie) {
@@ -55,7 +55,11 @@ final class PriceLevels {
     }
 
     long getBestLevel(long side) {
-        return getLevel(side, BookSide.getBestKey(side));
+        long window = BookSide.getWindow(side);
+        int key = BookSide.getBestKey(side);
+        return LevelWindow.coversKey(window, key)
+                ? LevelWindow.getLevel(window, key)
+                : trie.getLowestLevel(BookSide.getRootSlot(side));
     }
 
     /** Returns the handle of the order after {@code order} in priority, or {@code NULL} past {@code limitKey}. */
@@ -66,22 +70,6 @@ final class PriceLevels {
         }
         int key = findNextKey(side, BookSide.toKey(side, Order.getPrice(order)));
         return key <= limitKey ? OrderList.getFirst(getLevel(side, key)) : NULL;
-    }
-
-    /** Returns the key at which the levels add up to {@code quantity}, or {@code NO_KEY} if past {@code limitKey}. */
-    int findFillKey(long side, int limitKey, int quantity) {
-        long missingQuantity = quantity;
-        int levelCount = 0;
-        for (int key = BookSide.getBestKey(side); key <= limitKey; key = findNextKey(side, key)) {
-            if (SweepPrefetcher.isBatchDue(levelCount++)) {
-                trie.prefetchLevels(BookSide.getRootSlot(side), key, prefetchedLevels, 0);
-            }
-            missingQuantity -= Level.getQuantity(getLevel(side, key));
-            if (missingQuantity <= 0) {
-                return key;
-            }
-        }
-        return NO_KEY;
     }
 
     /** Queues an order behind the others at {@code price}. */
@@ -155,17 +143,16 @@ final class PriceLevels {
             if (key == BookSide.getBestKey(side) && orderCount == 0) {
                 BookSide.setBestKey(side, findNextKey(side, key));
             }
+        } else if (orderCount == 0 && key == BookSide.getBestKey(side)) {
+            int trieKey = trie.removeLowestLevel(BookSide.getRootSlot(side));
+            BookSide.setBestKey(side, Math.min(trieKey, LevelWindow.findCeilingKey(window, key)));
         } else if (orderCount == 0) {
-            int siblings = trie.removeLevel(BookSide.getRootSlot(side), key);
-            if (key == BookSide.getBestKey(side)) {
-                // The successor of the trie's lowest level is among its siblings, which saves a search from the root.
-                BookSide.setBestKey(
-                        side, Math.min(trie.getLowestKey(siblings), LevelWindow.findCeilingKey(window, key)));
-            }
+            trie.removeLevel(BookSide.getRootSlot(side), key);
         }
     }
 
-    private int findNextKey(long side, int key) {
+    /** Returns the lowest occupied key above {@code key}, or {@code NO_KEY}. */
+    int findNextKey(long side, int key) {
         long window = BookSide.getWindow(side);
         int windowKey = LevelWindow.findCeilingKey(window, key + 1);
         if (windowKey != NO_KEY && LevelWindow.coversKey(window, key)) {

@@ -32,11 +32,21 @@ final class PriceTrie {
 
     static final int MAX_KEY = (1 << (MAX_HEIGHT * DIGIT_BITS)) - 1;
 
+    private static final long NO_PATH = 0;
+
     private final RecordPool nodes;
     private final RecordPool levels;
 
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
     private int loadedSum;
+
+    /**
+     * The slots from a root to its lowest level, which spare a sweep two descents per level. The first is
+     * {@link #NO_PATH} after any other change.
+     */
+    private final long[] lowestPath = new long[MAX_HEIGHT + 1];
+
+    private int lowestDepth;
 
     PriceTrie(NativeMemory memory) {
         nodes = new RecordPool(memory, NODE_BYTES);
@@ -54,6 +64,7 @@ final class PriceTrie {
 
     /** Returns the address of the level at {@code key}, which is added if there is none. */
     long findOrAddLevel(long rootSlot, int key) {
+        lowestPath[0] = NO_PATH;
         long slot = rootSlot;
         int reference = UnsafeApi.getInt(slot);
         if (reference == NULL) {
@@ -79,31 +90,37 @@ final class PriceTrie {
         return levelKey == key ? level : addLevel(addBranch(slot, reference, levelKey, key), key);
     }
 
-    /** Removes and frees the level at {@code key}, which must exist. Returns a reference to its siblings, or NULL. */
-    int removeLevel(long rootSlot, int key) {
+    /** Removes and frees the level at {@code key}, which must exist. */
+    void removeLevel(long rootSlot, int key) {
+        lowestPath[0] = NO_PATH;
         long parentSlot = rootSlot;
-        int parent = NULL;
         long slot = rootSlot;
-        int reference = UnsafeApi.getInt(slot);
-        while (getHeight(reference) > 0) {
+        for (int reference = UnsafeApi.getInt(slot); getHeight(reference) > 0; reference = UnsafeApi.getInt(slot)) {
             parentSlot = slot;
-            parent = reference;
-            slot = getChildSlot(parent, key);
-            reference = UnsafeApi.getInt(slot);
+            slot = getChildSlot(reference, key);
         }
-        levels.free(getHandle(reference));
-        if (parent == NULL) {
-            UnsafeApi.putInt(rootSlot, NULL);
-            return NULL;
+        unlinkLevel(parentSlot, slot, key);
+    }
+
+    /** Returns the address of the lowest level. The trie must not be empty. */
+    long getLowestLevel(long rootSlot) {
+        if (lowestPath[0] != rootSlot) {
+            lowestPath[0] = rootSlot;
+            extendLowestPath(0);
         }
-        long node = getNode(parent);
-        int digits = getDigits(node) & ~(1 << getDigit(key, getHeight(parent)));
-        UnsafeApi.putInt(node + DIGITS_OFFSET, digits);
-        if (Integer.bitCount(digits) == 1) {
-            UnsafeApi.putInt(parentSlot, getFirstChild(node, digits));
-            nodes.free(getHandle(parent));
+        return getLeaf(UnsafeApi.getInt(lowestPath[lowestDepth]));
+    }
+
+    /** Removes and frees the lowest level. Returns the next key, or {@link BookSide#NO_KEY}. */
+    int removeLowestLevel(long rootSlot) {
+        int key = Level.getKey(getLowestLevel(rootSlot));
+        if (lowestDepth == 0) {
+            removeLevel(rootSlot, key);
+            return BookSide.NO_KEY;
         }
-        return UnsafeApi.getInt(parentSlot);
+        unlinkLevel(lowestPath[lowestDepth - 1], lowestPath[lowestDepth], key);
+        extendLowestPath(lowestDepth - 1);
+        return Level.getKey(getLowestLevel(rootSlot));
     }
 
     /** Returns the lowest key that is at least {@code minKey}, or {@link BookSide#NO_KEY}. */
@@ -125,7 +142,7 @@ final class PriceTrie {
         return getLowestKey(reference != NULL && Level.getKey(getLeaf(reference)) >= minKey ? reference : successor);
     }
 
-    int getLowestKey(int subtree) {
+    private int getLowestKey(int subtree) {
         int reference = subtree;
         while (getHeight(reference) > 0) {
             long node = getNode(reference);
@@ -135,23 +152,14 @@ final class PriceTrie {
     }
 
     /**
-     * Fills {@code addresses} from {@code startCount} with the levels from about {@code minKey}, and loads every level
-     * in it. Returns the new count.
+     * Fills {@code addresses} with up to {@code maxCount} levels from {@code minKey}, which must exist, without reading
+     * them. Returns their number.
      */
-    int prefetchLevels(long rootSlot, int minKey, long[] addresses, int startCount) {
-        int root = UnsafeApi.getInt(rootSlot);
-        int count = root == NULL || startCount == addresses.length
-                ? startCount
-                : collectLevels(root, minKey, addresses, startCount);
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += OrderList.getFirst(addresses[index]) + Level.getKey(addresses[index]);
-        }
-        loadedSum += sum;
-        return count;
+    int collectLevels(long rootSlot, int minKey, long[] addresses, int maxCount) {
+        return collectSubtree(UnsafeApi.getInt(rootSlot), minKey, addresses, 0, maxCount);
     }
 
-    private int collectLevels(int reference, int minKey, long[] addresses, int startCount) {
+    private int collectSubtree(int reference, int minKey, long[] addresses, int startCount, int maxCount) {
         if (getHeight(reference) == 0) {
             addresses[startCount] = getLeaf(reference);
             return startCount + 1;
@@ -161,8 +169,8 @@ final class PriceTrie {
         int digits = getDigits(node) & (-1 << (containsMinKey ? getDigit(minKey, getHeight(reference)) : 0));
         loadChildNodes(node, digits);
         int count = startCount;
-        for (; digits != 0 && count < addresses.length; digits &= digits - 1) {
-            count = collectLevels(getFirstChild(node, digits), minKey, addresses, count);
+        for (; digits != 0 && count < maxCount; digits &= digits - 1) {
+            count = collectSubtree(getFirstChild(node, digits), minKey, addresses, count, maxCount);
         }
         return count;
     }
@@ -200,6 +208,35 @@ final class PriceTrie {
             count = visitLevels(getFirstChild(node, digits), side, minKey, count, maxLevelCount, visitor);
         }
         return count;
+    }
+
+    /** Keeps {@link #lowestPath} up to {@code startDepth}, and follows the first children from there. */
+    private void extendLowestPath(int startDepth) {
+        int depth = startDepth;
+        int reference = UnsafeApi.getInt(lowestPath[depth]);
+        while (getHeight(reference) > 0) {
+            long node = getNode(reference);
+            lowestPath[++depth] = getSlot(node, Integer.numberOfTrailingZeros(getDigits(node)));
+            reference = UnsafeApi.getInt(lowestPath[depth]);
+        }
+        lowestDepth = depth;
+    }
+
+    /** Frees the level in {@code slot}, and its parent if one child remains. The two slots are equal for a root. */
+    private void unlinkLevel(long parentSlot, long slot, int key) {
+        levels.free(getHandle(UnsafeApi.getInt(slot)));
+        if (slot == parentSlot) {
+            UnsafeApi.putInt(slot, NULL);
+            return;
+        }
+        int parent = UnsafeApi.getInt(parentSlot);
+        long node = getNode(parent);
+        int digits = getDigits(node) & ~(1 << getDigit(key, getHeight(parent)));
+        UnsafeApi.putInt(node + DIGITS_OFFSET, digits);
+        if (Integer.bitCount(digits) == 1) {
+            UnsafeApi.putInt(parentSlot, getFirstChild(node, digits));
+            nodes.free(getHandle(parent));
+        }
     }
 
     private long addLevel(long slot, int key) {

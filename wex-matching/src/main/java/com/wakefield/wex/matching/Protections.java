@@ -15,9 +15,13 @@ final class Protections {
     private static final int BASIS_POINTS_PER_UNIT = 10_000;
 
     private final MarketState state;
+    private final LevelScanner levelScanner;
+    private final SweepPrefetcher sweepPrefetcher;
 
-    Protections(MarketState state) {
+    Protections(MarketState state, SweepPrefetcher sweepPrefetcher) {
         this.state = state;
+        this.sweepPrefetcher = sweepPrefetcher;
+        levelScanner = new LevelScanner(state);
     }
 
     /** Checks an enter, or a replace of an order that has {@code side} and {@code flags}. */
@@ -43,7 +47,7 @@ final class Protections {
 
     /** Checks whether a fill-or-kill order would fill completely at keys up to {@code limitKey}. */
     Reason checkFillOrKill(Session session, Request request, long oppositeSide, int limitKey) {
-        int lastKey = state.levels.findFillKey(oppositeSide, request.getLimitKey(oppositeSide), request.quantity);
+        int lastKey = levelScanner.findFillKey(oppositeSide, request.getLimitKey(oppositeSide), request.quantity);
         if (lastKey > limitKey) {
             return lastKey == BookSide.NO_KEY ? Reason.UNFILLED_REMAINDER : Reason.PRICE_COLLAR;
         }
@@ -53,7 +57,8 @@ final class Protections {
         }
         int missingQuantity = request.quantity;
         int handle = state.levels.getFirstOrder(oppositeSide);
-        while (handle != RecordPool.NULL && missingQuantity > 0) {
+        for (int visitedCount = 0; handle != RecordPool.NULL && missingQuantity > 0; visitedCount++) {
+            sweepPrefetcher.prefetchOrders(oppositeSide, handle, visitedCount, missingQuantity);
             long order = state.orders.getAddress(handle);
             if (state.getMemberId(order) != session.memberId) {
                 missingQuantity -= Order.getOpenQuantity(order);

@@ -45,8 +45,21 @@ final class Request {
     /** The listing index of {@link #symbol}, which the queue looks up. */
     int listingIndex;
 
+    /** The {@link OrderIndex} bucket of {@link #getIndexedOrderId}, which the queue looks up. */
+    long bucket;
+
     boolean isListed() {
         return listingIndex != BookTable.NOT_LISTED;
+    }
+
+    /** Returns the first ID of the order that this request enters or targets, without an unpredictable branch. */
+    long getIndexedOrderId() {
+        return firstOrderId + getEnterBit() * (orderId - firstOrderId);
+    }
+
+    /** Returns 1 for an enter and 0 for any other action. */
+    int getEnterBit() {
+        return ((action ^ ENTER) - 1) >>> (Integer.SIZE - 1);
     }
 
     boolean mayRest() {

@@ -25,7 +25,6 @@ final class RequestPrefetcher {
     private final int[] enterIndexes = new int[RequestQueue.CAPACITY];
 
     private final int[] targetIndexes = new int[RequestQueue.CAPACITY];
-    private final long[] targetBuckets = new long[RequestQueue.CAPACITY];
 
     /** The side that each marketable enter trades with. */
     private final long[] crossedSides = new long[RequestQueue.CAPACITY];
@@ -60,7 +59,7 @@ final class RequestPrefetcher {
         }
         loads.flush();
         for (int index = 0; index < targetCount; index++) {
-            queueTarget(requests[targetIndexes[index]], targetBuckets[index]);
+            queueTarget(requests[targetIndexes[index]]);
         }
         loadLevelsAndLinkedOrders();
     }
@@ -75,7 +74,7 @@ final class RequestPrefetcher {
             Session session = state.findSession(request.session);
             if (session != null && request.isListed() && session.hasOrderList(request.listingIndex)) {
                 loadedSum += session.lastReportSequence + session.id;
-                int enterBit = ((request.action ^ Request.ENTER) - 1) >>> (Integer.SIZE - 1);
+                int enterBit = request.getEnterBit();
                 enterIndexes[enterCount] = index;
                 targetIndexes[targetCount] = index;
                 enterCount += enterBit;
@@ -86,9 +85,7 @@ final class RequestPrefetcher {
 
     private void queueTargetBuckets(Request[] requests) {
         for (int index = 0; index < targetCount; index++) {
-            Request request = requests[targetIndexes[index]];
-            targetBuckets[index] = state.orderIndex.getBucket(request.session, request.firstOrderId);
-            loads.addOrderLink(targetBuckets[index]);
+            loads.addOrderLink(requests[targetIndexes[index]].bucket);
         }
     }
 
@@ -104,22 +101,23 @@ final class RequestPrefetcher {
             levels.addLevel(side, BookSide.toKey(side, request.price), OrderList.LAST_OFFSET);
             loads.addOrderLink(
                     state.getSession(request.session).getOrderList(request.listingIndex) + OrderList.LAST_OFFSET);
-            loads.addAddress(state.orderIndex.getBucket(request.session, request.orderId));
+            loads.addAddress(request.bucket);
         }
     }
 
     private void queueSecondOrdersOfBuckets(Request[] requests) {
         for (int index = 0; index < targetCount; index++) {
-            int handle = OrderIndex.getFirstInBucket(targetBuckets[index]);
+            Request request = requests[targetIndexes[index]];
+            int handle = OrderIndex.getFirstInBucket(request.bucket);
             long order = orders.getAddress(handle);
-            if (handle != NULL && Order.getFirstOrderId(order) != requests[targetIndexes[index]].firstOrderId) {
+            if (handle != NULL && Order.getFirstOrderId(order) != request.firstOrderId) {
                 loads.addOrder(OrderIndex.getNextInBucket(order));
             }
         }
     }
 
-    private void queueTarget(Request request, long bucket) {
-        int handle = state.orderIndex.findInBucket(bucket, request.session, request.firstOrderId);
+    private void queueTarget(Request request) {
+        int handle = state.orderIndex.findInBucket(request.bucket, request.session, request.firstOrderId);
         if (handle == NULL) {
             return;
         }

@@ -63,10 +63,6 @@ final class RequestQueue {
     }
 
     void flush() {
-        // A loop of its own lets the cache misses of these lookups overlap.
-        for (int index = 0; index < requestCount; index++) {
-            requests[index].listingIndex = state.bookTable.findListingIndex(requests[index].symbol);
-        }
         prefetcher.prefetchRequests(requests, requestCount);
         for (int index = 0; index < requestCount; index++) {
             applyRequest(requests[index]);
@@ -76,7 +72,15 @@ final class RequestQueue {
     }
 
     private void addRequest(byte[] array, long frameAddress) {
-        requests[requestCount++].decode(array, frameAddress);
+        if (requestCount == 0) {
+            // Growing the index only here keeps the buckets of the queued requests valid.
+            state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + CAPACITY);
+        }
+        Request request = requests[requestCount++];
+        request.decode(array, frameAddress);
+        // These lookups overlap with decoding. In applyRequest, their latency would follow a mispredicted branch.
+        request.listingIndex = state.bookTable.findListingIndex(request.symbol);
+        request.bucket = state.orderIndex.getBucket(request.session, request.getIndexedOrderId());
         if (requestCount == CAPACITY) {
             flush();
         }

@@ -147,13 +147,14 @@ final class SnapshotCodec {
         Order.setOpenQuantity(order, input.readInt());
         Order.setFilledQuantity(order, input.readInt());
         Order.setPrice(order, UNQUEUED_PRICE);
-        state.registerOrder(session, handle, order);
+        state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + 1);
+        state.registerOrder(session, state.orderIndex.getBucket(order), handle, order);
     }
 
     private void writeQueues(DataOutput output) throws IOException {
         for (OrderBook book : state.books) {
             for (Side side : SIDES) {
-                long bookSide = Book.getSide(state.bookTable.getAddress(book.getListingIndex()), side.value());
+                long bookSide = Book.getSide(book.getAddress(), side.value());
                 state.levels.forEachOrder(bookSide, order -> {
                     output.writeShort(Order.getSession(order));
                     output.writeLong(Order.getFirstOrderId(order));

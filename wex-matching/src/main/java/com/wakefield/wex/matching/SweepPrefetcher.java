@@ -1,53 +1,85 @@
 package com.wakefield.wex.matching;
 
-/** Loads the next levels of a long sweep and their first orders, in rounds like those of {@link RequestPrefetcher}. */
+import static com.wakefield.wex.matching.LevelScanner.MAX_BATCH_SIZE;
+import static com.wakefield.wex.matching.RecordPool.NULL;
+
+/** Loads the next resting orders of a long sweep, in rounds like those of {@link RequestPrefetcher}. */
 final class SweepPrefetcher {
-    static final int LEVELS_PER_BATCH = 32;
 
-    private static final int MAX_ADDRESSES_PER_LEVEL = 5;
+    private static final int MAX_ADDRESSES_PER_ORDER = 5;
 
-    /** Most orders are done within this many trades, and gain nothing from looking ahead. */
-    private static final int MIN_TRADE_COUNT = 8;
+    /** Most incoming orders are done after this many resting orders, and gain nothing from prefetching. */
+    private static final int MIN_VISITED_COUNT = 8;
 
-    private final MarketState state;
+    private final RecordPool orders;
+    private final LevelScanner levels;
     private final PrefetchQueue loads;
-    private final long[] levels = new long[LEVELS_PER_BATCH];
+    private final int[] handles = new int[MAX_BATCH_SIZE];
+
+    /** The {@code visitedCount} at which the last batch is used up. */
+    private int prefetchedCount;
 
     SweepPrefetcher(MarketState state) {
-        this.state = state;
-        loads = new PrefetchQueue(state, LEVELS_PER_BATCH * MAX_ADDRESSES_PER_LEVEL);
+        orders = state.orders;
+        levels = new LevelScanner(state);
+        loads = new PrefetchQueue(state, MAX_BATCH_SIZE * MAX_ADDRESSES_PER_ORDER);
     }
 
-    static boolean isBatchDue(int tradeCount) {
-        return tradeCount % LEVELS_PER_BATCH == MIN_TRADE_COUNT;
-    }
-
-    /** Prefetches a batch of {@code side} if one is due after the incoming order's first {@code tradeCount} trades. */
-    void prefetchLevels(long side, int tradeCount) {
-        if (isBatchDue(tradeCount)) {
-            prefetchBatch(state.trie.prefetchLevels(BookSide.getRootSlot(side), 0, levels, collectWindowLevels(side)));
+    /**
+     * Prefetches a batch from the order {@code handle} if one is due. Call this for each resting order of a sweep.
+     * Batches grow with {@code visitedCount}, which bounds the share of wasted loads.
+     *
+     * @param missingQuantity the shares that the incoming order still needs
+     */
+    void prefetchOrders(long side, int handle, int visitedCount, int missingQuantity) {
+        if (visitedCount == MIN_VISITED_COUNT
+                || (visitedCount > MIN_VISITED_COUNT && visitedCount == prefetchedCount)) {
+            int maxCount = Math.min(2 * visitedCount, MAX_BATCH_SIZE);
+            prefetchedCount =
+                    visitedCount + loadQueues(collectQueues(side, handle, maxCount, missingQuantity), maxCount);
         }
     }
 
-    private int collectWindowLevels(long side) {
-        long window = BookSide.getWindow(side);
-        int levelCount = 0;
-        int key = BookSide.getBestKey(side);
-        while (levelCount < LEVELS_PER_BATCH && LevelWindow.coversKey(window, key)) {
-            levels[levelCount++] = LevelWindow.getLevel(window, key);
-            key = LevelWindow.findCeilingKey(window, key + 1);
+    /** Fills {@link #handles} with {@code handle} and the first order of each further level that fits in the batch. */
+    private int collectQueues(long side, int handle, int maxCount, int missingQuantity) {
+        int key = BookSide.toKey(side, Order.getPrice(orders.getAddress(handle)));
+        int levelCount = levels.loadBatch(side, key, maxCount);
+        int orderCount = Level.getOrderCount(levels.getLevel(0));
+        long quantity = Level.getQuantity(levels.getLevel(0));
+        handles[0] = handle;
+        int queueCount = 1;
+        for (; queueCount < levelCount && quantity < missingQuantity; queueCount++) {
+            long level = levels.getLevel(queueCount);
+            orderCount += Level.getOrderCount(level);
+            if (orderCount > maxCount) {
+                break;
+            }
+            quantity += Level.getQuantity(level);
+            handles[queueCount] = OrderList.getFirst(level);
         }
-        return levelCount;
+        return queueCount;
     }
 
-    private void prefetchBatch(int levelCount) {
-        for (int index = 0; index < levelCount; index++) {
-            loads.addOrder(OrderList.getFirst(levels[index]));
+    /** Advances every queue by one order per round, and returns the number of orders loaded. */
+    private int loadQueues(int queueCount, int maxCount) {
+        for (int index = 0; index < queueCount; index++) {
+            loads.addOrder(handles[index]);
+        }
+        int orderCount = queueCount;
+        int roundEndIndex = 0;
+        for (int index = 0; index < orderCount; index++) {
+            if (index == roundEndIndex) {
+                loads.flush();
+                roundEndIndex = orderCount;
+            }
+            long order = orders.getAddress(handles[index]);
+            loads.addFilledOrder(order);
+            int next = OrderList.getNext(order, Order.LEVEL_LINKS_OFFSET);
+            if (next != NULL && orderCount < maxCount) {
+                handles[orderCount++] = next;
+            }
         }
         loads.flush();
-        for (int index = 0; index < levelCount; index++) {
-            loads.addFilledOrder(state.orders.getAddress(OrderList.getFirst(levels[index])));
-        }
-        loads.flush();
+        return orderCount;
     }
 }

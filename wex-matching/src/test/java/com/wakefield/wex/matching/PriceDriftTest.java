@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,25 @@ class PriceDriftTest extends EngineFixture {
                 assertThat(getLevels(Side.BUY)).isEqualTo(expectedLevels.subList(soldCount, LEVEL_COUNT));
             }
         }
+    }
+
+    @Test
+    void shouldCountLevelsOnBothSidesOfTheWindowForAFillOrKill() {
+        for (int tick = 1; tick <= LEVEL_COUNT; tick++) {
+            enterBuy(tick, 1, formatPrice(tick));
+        }
+        // Too few orders to move the window.
+        int bidCount = LEVEL_COUNT + 3;
+        for (int orderId = LEVEL_COUNT + 1; orderId <= bidCount; orderId++) {
+            enterBuy(orderId, 1, formatPrice(10 * orderId));
+        }
+
+        assertThat(enterOrder(ACME, Side.SELL, 1, bidCount, formatPrice(2), TimeInForce.FOK))
+                .containsExactly(
+                        "ACCEPTED #1 3075@1.02 leaves=3075", "CANCELED #1 3075@1.02 leaves=0 UNFILLED_REMAINDER");
+        assertThat(enterOrder(ACME, Side.SELL, 2, bidCount - 1, formatPrice(2), TimeInForce.FOK))
+                .endsWith("FILLED #2 1@1.02 leaves=0");
+        assertThat(getLevels(Side.BUY)).containsExactly("1@1.01 orders=1");
     }
 
     private void assertBestBidsDescendFrom(int bestTick) {

@@ -1,0 +1,72 @@
+package com.wakefield.wex.matching;
+
+import static com.wakefield.wex.matching.BookSide.NO_KEY;
+
+/** Reads a side's levels in batches, so that a level needs no search of its own and their cache misses overlap. */
+final class LevelScanner {
+
+    static final int MAX_BATCH_SIZE = 128;
+
+    private final PriceLevels priceLevels;
+    private final PriceTrie trie;
+    private final long[] levels = new long[MAX_BATCH_SIZE];
+    private final int[] keys = new int[MAX_BATCH_SIZE];
+
+    LevelScanner(MarketState state) {
+        priceLevels = state.levels;
+        trie = state.trie;
+    }
+
+    /** Returns the key at which the levels add up to {@code quantity}, or {@code NO_KEY} if past {@code limitKey}. */
+    int findFillKey(long side, int limitKey, int quantity) {
+        long missingQuantity = quantity;
+        int key = BookSide.getBestKey(side);
+        for (int batchSize = 1; key <= limitKey; batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE)) {
+            int levelCount = loadBatch(side, key, batchSize);
+            for (int index = 0; index < levelCount && keys[index] <= limitKey; index++) {
+                missingQuantity -= Level.getQuantity(levels[index]);
+                if (missingQuantity <= 0) {
+                    return keys[index];
+                }
+            }
+            key = priceLevels.findNextKey(side, keys[levelCount - 1]);
+        }
+        return NO_KEY;
+    }
+
+    /**
+     * Loads 1 to {@code maxCount} consecutive levels from {@code startKey}, which must have orders. Returns their
+     * number.
+     */
+    int loadBatch(long side, int startKey, int maxCount) {
+        long window = BookSide.getWindow(side);
+        return LevelWindow.coversKey(window, startKey)
+                ? loadWindowLevels(window, startKey, maxCount)
+                : loadTrieLevels(side, startKey, maxCount);
+    }
+
+    /** Returns the address of a level of the last batch. */
+    long getLevel(int index) {
+        return levels[index];
+    }
+
+    private int loadWindowLevels(long window, int startKey, int maxCount) {
+        int count = 0;
+        for (int key = startKey; key != NO_KEY && count < maxCount; key = LevelWindow.findCeilingKey(window, key + 1)) {
+            keys[count] = key;
+            levels[count++] = LevelWindow.getLevel(window, key);
+        }
+        return count;
+    }
+
+    private int loadTrieLevels(long side, int startKey, int maxCount) {
+        int collectedCount = trie.collectLevels(BookSide.getRootSlot(side), startKey, levels, maxCount);
+        // The trie may have levels on both sides of the window.
+        int windowKey = LevelWindow.findCeilingKey(BookSide.getWindow(side), startKey);
+        int count = 0;
+        for (; count < collectedCount && Level.getKey(levels[count]) < windowKey; count++) {
+            keys[count] = Level.getKey(levels[count]);
+        }
+        return count;
+    }
+}
