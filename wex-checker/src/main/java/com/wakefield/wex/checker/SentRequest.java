@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.history.Hashes;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -46,8 +47,7 @@ final class SentRequest {
         this.price = request.price();
         this.hash = Hashes.hashRequest(request);
         this.termsHash = Hashes.hashRequestTerms(request);
-        this.missingAnswerCount =
-                action == Action.MASS_CANCEL && symbol == Symbols.ALL ? Math.max(1, partitionCount) : 1;
+        this.missingAnswerCount = Requests.isForAllPartitions(request) ? Math.max(1, partitionCount) : 1;
         this.answeredPartitions = missingAnswerCount > 1 ? new IntHashSet() : null;
     }
 
@@ -60,7 +60,7 @@ final class SentRequest {
     }
 
     boolean isCancel() {
-        return action == Action.CANCEL || action == Action.MASS_CANCEL;
+        return Requests.isCancel(action);
     }
 
     /** Returns whether {@code answer} repeats this request's main fields. */

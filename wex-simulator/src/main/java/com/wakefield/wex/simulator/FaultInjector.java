@@ -182,10 +182,10 @@ final class FaultInjector {
         for (SupervisedProcess other : exchange.getProcesses()) {
             boolean affected = affectsAllHosts || random.nextBoolean();
             if (affected && affectsOutput) {
-                links.add(simulation.getNetwork().getLink(target.getName(), other.getName()));
+                links.add(cluster.getLink(target, other));
             }
             if (affected && affectsInput) {
-                links.add(simulation.getNetwork().getLink(other.getName(), target.getName()));
+                links.add(cluster.getLink(other, target));
             }
         }
         links.forEach(degradation);
@@ -205,7 +205,7 @@ final class FaultInjector {
     }
 
     private void blockLink(SupervisedProcess source, SupervisedProcess target) {
-        SimulatedLink link = simulation.getNetwork().getLink(source.getName(), target.getName());
+        SimulatedLink link = cluster.getLink(source, target);
         link.setBlocked(true);
         undoSchedule.add(link::reset);
     }

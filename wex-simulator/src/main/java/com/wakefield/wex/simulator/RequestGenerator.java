@@ -2,6 +2,7 @@ package com.wakefield.wex.simulator;
 
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -18,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class RequestGenerator {
     static final int MID_PRICE = 100_000;
 
-    private static final int TICK = 100;
+    private static final int TICK = Prices.UNITS_PER_CENT;
     private static final int RECENT_REQUEST_COUNT = 16;
     private static final long UNLISTED_SYMBOL = Symbols.encode("UNLISTED");
 

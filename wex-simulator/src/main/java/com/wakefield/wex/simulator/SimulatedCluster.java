@@ -10,6 +10,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
@@ -91,6 +92,10 @@ final class SimulatedCluster {
         return Choices.rotate(simulation.getRandom(), getNodes(kind)).stream()
                 .map(node -> node.getConfig().getEndpoint(service))
                 .toList();
+    }
+
+    SimulatedLink getLink(SupervisedProcess source, SupervisedProcess target) {
+        return simulation.getNetwork().getLink(source.getName(), target.getName());
     }
 
     List<PartitionMonitor> getMonitors() {

@@ -26,10 +26,7 @@ class MaintenanceScenarioTest extends ScriptedScenario {
     @ValueSource(longs = {100_000, 1_000_000})
     void shouldAcceptEveryOrderExactlyOnceThroughRepeatedHandovers(long replicaLatencyNs) {
         for (ClusterNode source : replicas) {
-            replicas.forEach(target -> simulation
-                    .getNetwork()
-                    .getLink(source.getName(), target.getName())
-                    .setLatencyNs(replicaLatencyNs));
+            replicas.forEach(target -> cluster.getLink(source, target).setLatencyNs(replicaLatencyNs));
         }
         for (int count = 0; count < 5; count++) {
             ClusterNode oldPrimary = getReplicas(Node.Role.PRIMARY).get(0);

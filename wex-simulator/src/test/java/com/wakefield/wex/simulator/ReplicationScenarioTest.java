@@ -81,10 +81,7 @@ class ReplicationScenarioTest extends ScriptedScenario {
         // Two journals hold the first batch, yet a replica without it can still be elected.
         assertThat(cluster.getMonitor(0).getSavedPosition()).isEqualTo(savedPosition);
         primary.crash();
-        simulation
-                .getNetwork()
-                .getLink(secondCandidate.getName(), voter.getName())
-                .reset();
+        cluster.getLink(secondCandidate, voter).reset();
         simulation.runUntil(() -> secondCandidate.hasRole(Node.Role.PRIMARY), SimulatedExchange.RECOVERY_TIMEOUT);
     }
 

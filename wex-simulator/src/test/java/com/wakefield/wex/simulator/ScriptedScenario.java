@@ -106,10 +106,7 @@ abstract class ScriptedScenario {
 
     final void blockLinks(List<? extends SupervisedProcess> sources, List<? extends SupervisedProcess> targets) {
         for (SupervisedProcess source : sources) {
-            targets.forEach(target -> simulation
-                    .getNetwork()
-                    .getLink(source.getName(), target.getName())
-                    .setBlocked(true));
+            targets.forEach(target -> cluster.getLink(source, target).setBlocked(true));
         }
     }
 }

@@ -10,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes the messages that a {@link RawPeer} sends. */
@@ -25,8 +24,8 @@ public final class Frames {
     /** Like {@link #encode(MessageEncoderFlyweight, Consumer)}, with {@code payload} after the fields. */
     public static <T extends MessageEncoderFlyweight> byte[] encode(
             T encoder, Consumer<T> fieldWriter, byte[] payload) {
-        byte[] frame = concatenate(List.of(new byte[Frame.HEADER_LENGTH + encoder.sbeBlockLength()], payload));
-        fieldWriter.accept(Frame.encode(encoder, new UnsafeBuffer(frame), 0, payload.length));
+        byte[] frame = Frame.allocate(encoder, payload).byteArray();
+        fieldWriter.accept(encoder);
         return frame;
     }
 
