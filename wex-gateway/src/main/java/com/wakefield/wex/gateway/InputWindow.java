@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.transport.BaseLatency;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.SlotQueue;
@@ -21,7 +21,7 @@ import org.agrona.DirectBuffer;
  * latency. That bounds queueing in socket buffers and at the primary, while distance alone never exhausts the window.
  */
 final class InputWindow {
-    static final int MAX_INPUT_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
+    static final int MAX_INPUT_LENGTH = Requests.INPUT_FRAME_LENGTH;
 
     private static final long QUEUEING_ALLOWANCE_NS = MILLISECONDS.toNanos(2);
     private static final int MIN_WINDOW_SIZE = 256;

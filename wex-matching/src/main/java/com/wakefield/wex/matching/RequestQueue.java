@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -15,7 +16,6 @@ final class RequestQueue {
     /** Enough to overlap cache misses, and few enough for the prefetched lines to stay in the first-level cache. */
     static final int CAPACITY = 64;
 
-    private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
     private static final int FRAME_HEADER =
             Frame.allocate(new OrderInputEncoder()).getInt(0);
 
@@ -37,12 +37,12 @@ final class RequestQueue {
     }
 
     void add(Frame input) {
-        if (input.getLength() < FRAME_LENGTH) {
-            throw new ProtocolException(
-                    "OrderInput has length " + input.getLength() + ", expected at least " + FRAME_LENGTH);
+        if (input.getLength() < Requests.INPUT_FRAME_LENGTH) {
+            throw new ProtocolException("OrderInput has length " + input.getLength() + ", expected at least "
+                    + Requests.INPUT_FRAME_LENGTH);
         }
         DirectBuffer buffer = input.getBuffer();
-        buffer.boundsCheck(input.getOffset(), FRAME_LENGTH);
+        buffer.boundsCheck(input.getOffset(), Requests.INPUT_FRAME_LENGTH);
         addRequest(buffer.byteArray(), buffer.addressOffset() + input.getOffset());
     }
 
@@ -55,9 +55,10 @@ final class RequestQueue {
         byte[] array = buffer.byteArray();
         long address = buffer.addressOffset();
         int offset = startOffset;
-        while (endOffset - offset >= FRAME_LENGTH && UnsafeApi.getInt(array, address + offset) == FRAME_HEADER) {
+        while (endOffset - offset >= Requests.INPUT_FRAME_LENGTH
+                && UnsafeApi.getInt(array, address + offset) == FRAME_HEADER) {
             addRequest(array, address + offset);
-            offset += FRAME_LENGTH;
+            offset += Requests.INPUT_FRAME_LENGTH;
         }
         return offset;
     }

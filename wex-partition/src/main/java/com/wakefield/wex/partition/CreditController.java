@@ -2,8 +2,7 @@ package com.wakefield.wex.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.Requests;
 
 /**
  * Chooses the input rate that gateways size their windows for. A burst gets all the credit. Once the matcher has a
@@ -14,7 +13,6 @@ final class CreditController {
     static final int MAX_CREDIT_PER_MS = 4_000;
 
     private static final long INTERVAL_NS = MILLISECONDS.toNanos(2);
-    private static final int INPUT_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
     private int creditPerMs = MAX_CREDIT_PER_MS;
     private long intervalStartNs;
@@ -32,7 +30,7 @@ final class CreditController {
         if (elapsedNs < INTERVAL_NS) {
             return;
         }
-        long matchedCount = (appliedPosition - intervalStartPosition) / INPUT_LENGTH;
+        long matchedCount = (appliedPosition - intervalStartPosition) / Requests.INPUT_FRAME_LENGTH;
         // A window also grows with its link's latency. At the full speed, that latency would feed on itself.
         long nextCreditPerMs =
                 caughtUp ? creditPerMs + creditPerMs / 4 : matchedCount * MILLISECONDS.toNanos(1) / elapsedNs / 2;

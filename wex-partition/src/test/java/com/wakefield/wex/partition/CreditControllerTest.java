@@ -4,12 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.Requests;
 import org.junit.jupiter.api.Test;
 
 class CreditControllerTest {
-    private static final int INPUT_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
     private final CreditController controller = new CreditController();
     private long nowNs;
@@ -53,8 +51,9 @@ class CreditControllerTest {
     private void matchInputs(int durationMs, long inputsPerMs, long queuedCount) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             nowNs += MILLISECONDS.toNanos(1);
-            appliedPosition += inputsPerMs * INPUT_LENGTH;
-            controller.updateCredit(nowNs, appliedPosition + queuedCount * INPUT_LENGTH, appliedPosition);
+            appliedPosition += inputsPerMs * Requests.INPUT_FRAME_LENGTH;
+            controller.updateCredit(
+                    nowNs, appliedPosition + queuedCount * Requests.INPUT_FRAME_LENGTH, appliedPosition);
         }
     }
 }

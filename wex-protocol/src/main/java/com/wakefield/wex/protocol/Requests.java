@@ -1,11 +1,15 @@
 package com.wakefield.wex.protocol;
 
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 
 /** Properties of an order message that gateways and replicas both need. */
 public final class Requests {
+    /** The length of an {@code OrderInput} frame, on a link and in the journal. */
+    public static final int INPUT_FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
+
     private Requests() {}
 
     /**

@@ -6,9 +6,8 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.cli.admin.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.replication.JournalSummary;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -23,7 +22,6 @@ import java.util.stream.LongStream;
  * @param seenEntries what the gateways and publishers have seen as saved
  */
 record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<SeenEntry> seenEntries) {
-    private static final int ORDER_INPUT_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
     RecoveryPlan proposePlan() {
         long highestEpoch = LongStream.concat(
@@ -78,7 +76,7 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
     private static void printLoss(PrintWriter output, long startPosition, long endPosition, String evidence) {
         if (endPosition > startPosition) {
             output.println("  positions " + startPosition + " to " + endPosition + " (up to "
-                    + (endPosition - startPosition) / ORDER_INPUT_LENGTH + " order messages), " + evidence);
+                    + (endPosition - startPosition) / Requests.INPUT_FRAME_LENGTH + " order messages), " + evidence);
         }
     }
 }

@@ -5,16 +5,15 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Liquidity;
-import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The whole matching engine: it also decodes, deduplicates and validates each command, and encodes each report. */
 final class WexContender implements Contender {
-    private static final int MAX_BYTES_PER_INPUT =
-            LogRecord.HEADER_LENGTH + Frame.HEADER_LENGTH + OrderInputDecoder.BLOCK_LENGTH;
+    private static final int MAX_BYTES_PER_INPUT = LogRecord.HEADER_LENGTH + Requests.INPUT_FRAME_LENGTH;
 
     private final MatchingEngine engine = new MatchingEngine(this::onReport);
     private final UnsafeBuffer journal = new UnsafeBuffer(ByteBuffer.allocateDirect(BATCH_SIZE * MAX_BYTES_PER_INPUT));
