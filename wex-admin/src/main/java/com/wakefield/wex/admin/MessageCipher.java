@@ -21,6 +21,8 @@ final class MessageCipher {
     private static final int TAG_LENGTH = 16;
 
     private final SecretKeySpec key;
+    // Looking up a cipher allocates about 10 kB, and every node polls the configuration while it trades.
+    private final Cipher cipher = createCipher();
     private long messageCount;
 
     MessageCipher(String secret, byte[] senderSalt, byte[] receiverSalt) {
@@ -42,11 +44,18 @@ final class MessageCipher {
     private byte[] transformMessage(int mode, byte[] input) {
         byte[] iv = ByteBuffer.allocate(IV_LENGTH).putLong(++messageCount).array();
         try {
-            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
             cipher.init(mode, key, new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, iv));
             return cipher.doFinal(input);
         } catch (AEADBadTagException e) {
             throw new ProtocolException("encrypted message " + messageCount + " has a wrong authentication tag");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot apply AES-256-GCM to message " + messageCount, e);
+        }
+    }
+
+    private static Cipher createCipher() {
+        try {
+            return Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK does not provide AES-256-GCM", e);
         }

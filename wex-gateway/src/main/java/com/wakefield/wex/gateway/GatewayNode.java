@@ -73,7 +73,13 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public boolean isReady() {
-        return !drain.hasStarted() && partitions.stream().allMatch(PartitionClient::hasPrimary);
+        // The health monitor calls this 50 times a second, so it must not allocate.
+        for (int index = 0; index < partitions.size(); index++) {
+            if (!partitions.get(index).hasPrimary()) {
+                return false;
+            }
+        }
+        return !drain.hasStarted();
     }
 
     @Override
