@@ -14,7 +14,7 @@
   <properties>
     <client.repository.skip>false</client.repository.skip>
     <restricted.artifacts>*:*</restricted.artifacts>
-    <allowed.artifacts>*:wex-protocol,*:wex-transport,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram</allowed.artifacts>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram,at.yawk.lz4</allowed.artifacts>
   </properties>
 
   <dependencies>

@@ -14,7 +14,7 @@
   <properties>
     <client.repository.skip>false</client.repository.skip>
     <restricted.artifacts>*:*</restricted.artifacts>
-    <allowed.artifacts>*:wex-protocol,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram</allowed.artifacts>
+    <allowed.artifacts>*:wex-protocol,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram,at.yawk.lz4</allowed.artifacts>
   </properties>
 
   <dependencies>
@@ -30,6 +30,11 @@
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.14.1</version>
     </dependency>
   </dependencies>
 </project>

@@ -41,4 +41,6 @@
   <sbe:message name="Disconnect" id="5" description="The last message. Its payload is a UTF-8 explanation.">
     <field name="reason" id="1" type="DisconnectReason"/>
   </sbe:message>
+
+  <sbe:message name="Compressed" id="6" description="Its payload is an LZ4 block of whole frames."/>
 </sbe:messageSchema>

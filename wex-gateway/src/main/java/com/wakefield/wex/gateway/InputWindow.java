@@ -17,14 +17,21 @@ import org.agrona.DirectBuffer;
  * The inputs that a gateway has forwarded to one partition and that are not yet acknowledged. They are resent to each
  * new primary, which skips those that it already has.
  *
- * <p>The window is the primary's credit rate times the queueing allowance plus the lowest recent acknowledgement
- * latency. That bounds queueing in socket buffers and at the primary, while distance alone never exhausts the window.
+ * <p>The window is the primary's credit rate times the sum of the queueing allowance, the lowest recent acknowledgement
+ * latency and an allowance for jitter. That bounds queueing in socket buffers and at the primary, while distance alone
+ * never exhausts the window.
  */
 final class InputWindow {
     static final int MAX_INPUT_LENGTH = Requests.INPUT_FRAME_LENGTH;
 
     private static final long QUEUEING_ALLOWANCE_NS = MILLISECONDS.toNanos(2);
     private static final int MIN_WINDOW_SIZE = 256;
+
+    /** A virtual network's ordinary delay is several times its lowest. */
+    private static final int JITTER_ROUND_TRIP_COUNT = 6;
+
+    /** In an overload the credit is half of the matcher's speed, so this adds at most 3 ms of queueing. */
+    private static final long MAX_JITTER_ALLOWANCE_NS = MILLISECONDS.toNanos(6);
 
     private final SlotQueue inputs = new SlotQueue(BitUtil.align(MAX_INPUT_LENGTH, Long.BYTES), MIN_WINDOW_SIZE, 1);
     private final Frame frame = new Frame();
@@ -69,8 +76,12 @@ final class InputWindow {
         }
     }
 
-    void setCredit(int creditPerMs) {
-        long size = creditPerMs * (QUEUEING_ALLOWANCE_NS + baseLatency.getNs()) / MILLISECONDS.toNanos(1);
+    /** {@code roundTripNs} is that of the network alone, or 0 on loopback. */
+    void setCredit(int creditPerMs, long roundTripNs) {
+        long jitterAllowanceNs = Math.min(MAX_JITTER_ALLOWANCE_NS, JITTER_ROUND_TRIP_COUNT * roundTripNs);
+        long size = creditPerMs
+                * (QUEUEING_ALLOWANCE_NS + jitterAllowanceNs + baseLatency.getNs())
+                / MILLISECONDS.toNanos(1);
         windowSize = (int) Math.max(MIN_WINDOW_SIZE, size);
     }
 

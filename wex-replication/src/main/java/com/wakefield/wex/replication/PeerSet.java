@@ -139,6 +139,7 @@ final class PeerSet implements Acceptor {
 
         @Override
         public void onOpen(Connection connection) {
+            connection.prioritize();
             handler.sendStatus(connection, 0);
         }
 

@@ -24,11 +24,16 @@ final class RecordingHandler implements ConnectionHandler, Acceptor {
     Connection connection;
     int openCount;
 
-    void sendText(String text) {
+    static byte[] encodeText(String text) {
         UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + text.length()]);
         frame.putInt(0, TEXT_FRAME_TYPE << 24 | frame.capacity(), LITTLE_ENDIAN);
         frame.putStringWithoutLengthAscii(Frame.HEADER_LENGTH, text);
-        connection.appendFrames(frame, 0, frame.capacity());
+        return frame.byteArray();
+    }
+
+    void sendText(String text) {
+        byte[] frame = encodeText(text);
+        connection.appendFrames(new UnsafeBuffer(frame), 0, frame.length);
     }
 
     boolean isOpen() {

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated stream of frames, with heartbeats. Appended frames are written at the end of the event loop's
@@ -52,6 +53,8 @@ public final class Connection {
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
     private long lastFrameNs;
+    private @Nullable FrameCompressor compressor;
+    private int bytesSinceLastWrite;
 
     Connection(EventLoop loop, Socket socket, ConnectionOptions options, ConnectionHandler handshake) {
         this.loop = loop;
@@ -119,7 +122,9 @@ public final class Connection {
         return writeBlocked;
     }
 
-    /** Makes the event loop write this connection before the others, because it carries the traffic of many. */
+    /**
+     * Makes the event loop write this connection first and pace it separately, because it carries the traffic of many.
+     */
     public void prioritize() {
         prioritized = true;
     }
@@ -220,14 +225,7 @@ public final class Connection {
         } else if (state == State.OPEN && options.allowsPacing()) {
             probe.onHeartbeat(frame, loop.getNowNs());
             paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
-        }
-    }
-
-    void addToFlushQueue(Deque<Connection> queue) {
-        if (prioritized) {
-            queue.addFirst(this);
-        } else {
-            queue.addLast(this);
+            compressor = paced ? loop.getCompressor() : null;
         }
     }
 
@@ -247,8 +245,9 @@ public final class Connection {
             output.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            loop.scheduleFlush(this, paced);
+            loop.scheduleFlush(this, paced, prioritized);
         }
+        bytesSinceLastWrite += length;
         return output.claim(length);
     }
 
@@ -256,6 +255,10 @@ public final class Connection {
         if (state == State.CLOSED || output.getPendingBytes() == 0) {
             return;
         }
+        if (compressor != null && bytesSinceLastWrite >= FrameCompressor.MIN_RUN_LENGTH) {
+            output.compressLastFrames(bytesSinceLastWrite, compressor);
+        }
+        bytesSinceLastWrite = 0;
         writeToSocket(output);
         boolean hasPendingBytes = output.getPendingBytes() > 0;
         if (writeBlocked != hasPendingBytes) {

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The single thread of a node or client. Each iteration reads the ready sockets, runs due timers and agents, and then
@@ -27,14 +28,18 @@ public final class EventLoop implements AutoCloseable {
     private final Clock clock;
     private final Network network;
     private final Signer signer = new Signer();
-    private final FrameReader frameReader = new FrameReader();
+
+    private final FrameReader frameReader = new FrameReader(this::getCompressor);
     private final PriorityQueue<Timer> timers = new PriorityQueue<>(Timer.QUEUE_ORDER);
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final WritePacer prioritizedPacer = new WritePacer();
     private final WritePacer pacer = new WritePacer();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final StageLatencies stageLatencies = new StageLatencies();
     private final EndpointRedirects redirects = new EndpointRedirects();
+
+    private @Nullable FrameCompressor compressor;
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
@@ -150,15 +155,16 @@ public final class EventLoop implements AutoCloseable {
         for (int index = 0; index < agents.size(); index++) {
             workCount += agents.get(index).doWork(nowNs);
         }
-        workCount += pacer.flushIfDue(nowNs) + unflushedConnections.size();
+        workCount += prioritizedPacer.flushIfDue(nowNs) + pacer.flushIfDue(nowNs) + unflushedConnections.size();
         finishIteration(workCount > 0);
         return workCount;
     }
 
     /** Returns the monotonic time by which the loop must run even if no socket is ready, or {@code Long.MAX_VALUE}. */
     public long getNextDeadlineNs() {
+        long nextRoundNs = Math.min(prioritizedPacer.getDeadlineNs(nowNs), pacer.getDeadlineNs(nowNs));
         return tasks.isEmpty() && unflushedConnections.isEmpty()
-                ? Math.min(getNextTimerDeadlineNs(), pacer.getDeadlineNs(nowNs))
+                ? Math.min(getNextTimerDeadlineNs(), nextRoundNs)
                 : nowNs;
     }
 
@@ -176,15 +182,25 @@ public final class EventLoop implements AutoCloseable {
         return nowNs;
     }
 
+    /** The first call loads a native library, which a loop without paced connections does not need. */
+    FrameCompressor getCompressor() {
+        if (compressor == null) {
+            compressor = new FrameCompressor();
+        }
+        return compressor;
+    }
+
     FrameReader getFrameReader() {
         return frameReader;
     }
 
-    void scheduleFlush(Connection connection, boolean paced) {
+    void scheduleFlush(Connection connection, boolean paced, boolean prioritized) {
         if (paced) {
-            pacer.scheduleFlush(connection);
+            (prioritized ? prioritizedPacer : pacer).scheduleFlush(connection);
+        } else if (prioritized) {
+            unflushedConnections.addFirst(connection);
         } else {
-            connection.addToFlushQueue(unflushedConnections);
+            unflushedConnections.addLast(connection);
         }
     }
 

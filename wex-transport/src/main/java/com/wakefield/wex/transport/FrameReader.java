@@ -2,10 +2,13 @@ package com.wakefield.wex.transport;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.CompressedDecoder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -13,6 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * cache; a connection itself stores only an incomplete last frame.
  */
 final class FrameReader {
+    private final Supplier<FrameCompressor> compressor;
     private final Frame frame = new Frame();
     private ByteBuffer byteBuffer = ByteBuffer.allocateDirect(0);
     private final UnsafeBuffer buffer = new UnsafeBuffer(byteBuffer);
@@ -21,6 +25,10 @@ final class FrameReader {
     static final class PartialFrame {
         private byte[] bytes = new byte[0];
         private int length;
+    }
+
+    FrameReader(Supplier<FrameCompressor> compressor) {
+        this.compressor = compressor;
     }
 
     /** Reads {@code socket} once and passes each complete frame to {@code connection}. */
@@ -37,9 +45,15 @@ final class FrameReader {
             buffer.putBytes(0, partialFrame.bytes, 0, partialFrame.length);
         }
         int limit = byteBuffer.position();
+        int offset = dispatchFrames(buffer, limit, connection);
+        savePartialFrame(partialFrame, offset, limit - offset);
+    }
+
+    /** Passes on the complete frames before {@code limit}, and returns the offset after them. */
+    private int dispatchFrames(DirectBuffer source, int limit, Connection connection) {
         int offset = 0;
         while (limit - offset >= Frame.HEADER_LENGTH && !connection.isClosed()) {
-            int length = frame.wrap(buffer, offset).getLength();
+            int length = frame.wrap(source, offset).getLength();
             if (length < Frame.HEADER_LENGTH || length > connection.getMaxFrameLength()) {
                 throw new ProtocolException("frame length " + length + " is outside the range " + Frame.HEADER_LENGTH
                         + " to " + connection.getMaxFrameLength());
@@ -47,10 +61,21 @@ final class FrameReader {
             if (length > limit - offset) {
                 break;
             }
-            connection.dispatchFrame(frame);
+            if (frame.getType() == CompressedDecoder.TEMPLATE_ID && source == buffer && connection.isOpen()) {
+                dispatchCompressedFrames(connection);
+            } else {
+                connection.dispatchFrame(frame);
+            }
             offset += length;
         }
-        savePartialFrame(partialFrame, offset, limit - offset);
+        return offset;
+    }
+
+    private void dispatchCompressedFrames(Connection connection) {
+        DirectBuffer run = compressor.get().decompressRun(frame);
+        if (dispatchFrames(run, run.capacity(), connection) < run.capacity() && !connection.isClosed()) {
+            throw new ProtocolException("a Compressed message ends with an incomplete frame");
+        }
     }
 
     private void savePartialFrame(PartialFrame partialFrame, int offset, int length) {

@@ -40,6 +40,12 @@ public final class OutputBuffer {
         return offset;
     }
 
+    /** Compresses the last {@code length} pending bytes, which must be whole frames. */
+    void compressLastFrames(int length, FrameCompressor compressor) {
+        peakEndOffset = Math.max(peakEndOffset, endOffset);
+        endOffset = compressor.compressFrames(buffer, endOffset - length, endOffset);
+    }
+
     /** Writes as many pending bytes as {@code socket} accepts. */
     public void writeTo(Socket socket) throws IOException {
         peakEndOffset = Math.max(peakEndOffset, endOffset);

@@ -17,7 +17,7 @@ final class WritePacer {
     static final long MIN_PACED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
 
     private static final long ROUND_COST_NS = MICROSECONDS.toNanos(150);
-    private static final long WRITE_COST_NS = MICROSECONDS.toNanos(20);
+    private static final long WRITE_COST_NS = MICROSECONDS.toNanos(40);
 
     /** Lets a few rounds follow each other without a delay. */
     private static final long BURST_ALLOWANCE_NS = MICROSECONDS.toNanos(500);
@@ -26,7 +26,7 @@ final class WritePacer {
     private long nextRoundNs = Long.MIN_VALUE;
 
     void scheduleFlush(Connection connection) {
-        connection.addToFlushQueue(unflushedConnections);
+        unflushedConnections.add(connection);
     }
 
     /** Returns the time of the next round, or {@link Timer#NEVER} if there is nothing to write. */
