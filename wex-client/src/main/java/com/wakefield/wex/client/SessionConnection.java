@@ -25,6 +25,7 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Pacing;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -32,7 +33,7 @@ import org.agrona.DirectBuffer;
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
     private static final ConnectionOptions CONNECTION_OPTIONS =
-            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), true);
+            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), Pacing.SESSION);
 
     private final SessionOptions options;
     private final SessionListener listener;

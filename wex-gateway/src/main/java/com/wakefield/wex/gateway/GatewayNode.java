@@ -20,6 +20,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node.Role;
+import com.wakefield.wex.transport.Pacing;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayNode implements ManagedNode, Acceptor {
     // The frame limit also bounds what one member can have read in one iteration of the event loop.
     private static final ConnectionOptions MEMBER_OPTIONS =
-            new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15), true);
+            new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15), Pacing.SESSION);
     /** Each connection has its own limits, but those of thousands of connections add up to more than a machine has. */
     static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
 

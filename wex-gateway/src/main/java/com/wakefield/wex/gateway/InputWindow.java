@@ -27,12 +27,6 @@ final class InputWindow {
     private static final long QUEUEING_ALLOWANCE_NS = MILLISECONDS.toNanos(2);
     private static final int MIN_WINDOW_SIZE = 256;
 
-    /** A virtual network's ordinary delay is several times its lowest. */
-    private static final int JITTER_ROUND_TRIP_COUNT = 6;
-
-    /** In an overload the credit is half of the matcher's speed, so this adds at most 3 ms of queueing. */
-    private static final long MAX_JITTER_ALLOWANCE_NS = MILLISECONDS.toNanos(6);
-
     private final SlotQueue inputs = new SlotQueue(BitUtil.align(MAX_INPUT_LENGTH, Long.BYTES), MIN_WINDOW_SIZE, 1);
     private final Frame frame = new Frame();
     private final StageLatencies latencies;
@@ -76,9 +70,7 @@ final class InputWindow {
         }
     }
 
-    /** {@code roundTripNs} is that of the network alone, or 0 on loopback. */
-    void setCredit(int creditPerMs, long roundTripNs) {
-        long jitterAllowanceNs = Math.min(MAX_JITTER_ALLOWANCE_NS, JITTER_ROUND_TRIP_COUNT * roundTripNs);
+    void setCredit(int creditPerMs, long jitterAllowanceNs) {
         long size = creditPerMs
                 * (QUEUEING_ALLOWANCE_NS + jitterAllowanceNs + baseLatency.getNs())
                 / MILLISECONDS.toNanos(1);

@@ -258,7 +258,7 @@ final class PartitionClient {
         primaryMatchedSequence = Math.max(primaryMatchedSequence, currentPrimary.getAcknowledgedSequence());
         int creditPerMs = Math.min(currentPrimary.getCreditPerMs(), sourceSelector.getCreditPerMs());
         if (creditPerMs > 0) {
-            window.setCredit(creditPerMs, currentPrimary.getConnection().getRoundTripNs());
+            window.setCredit(creditPerMs, currentPrimary.getJitterAllowanceNs());
         }
     }
 

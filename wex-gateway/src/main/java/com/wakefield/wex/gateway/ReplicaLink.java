@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
@@ -26,6 +28,12 @@ import org.slf4j.LoggerFactory;
 /** A gateway's connection to one replica, and what that replica last said about itself. */
 final class ReplicaLink implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLink.class);
+
+    /** A virtual network's ordinary delay is several times its lowest. */
+    private static final int JITTER_ROUND_TRIP_COUNT = 6;
+
+    /** In an overload the credit is half of the matcher's speed, so this adds at most 3 ms of queueing. */
+    private static final long MAX_JITTER_ALLOWANCE_NS = MILLISECONDS.toNanos(6);
 
     private final PartitionClient partition;
     private final int index;
@@ -57,6 +65,13 @@ final class ReplicaLink implements ConnectionHandler {
 
     Connection getConnection() {
         return connector.getConnection();
+    }
+
+    /** Returns how much extra delay is normal for the network, and so is no sign of overload. It is 0 on loopback. */
+    long getJitterAllowanceNs() {
+        return Math.min(
+                MAX_JITTER_ALLOWANCE_NS,
+                JITTER_ROUND_TRIP_COUNT * getConnection().getRoundTripNs());
     }
 
     /** Returns the replica's serving role, or RECOVERING while it is not connected. */

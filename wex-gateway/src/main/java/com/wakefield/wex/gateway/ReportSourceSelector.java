@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
  * replays.
  */
 final class ReportSourceSelector {
-    /** How long a source that is behind the primary may be silent. */
-    private static final long LAG_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
+    /** How long a source that is behind the primary may be silent, on a network without jitter. */
+    private static final long MIN_LAG_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
     /** For how many such intervals a source that makes progress may lag one acknowledgement of the primary. */
     private static final int MAX_LAG_CHECK_COUNT = 4;
@@ -104,9 +104,10 @@ final class ReportSourceSelector {
     }
 
     private void scheduleLagCheck() {
-        checkedSequence = router.getSources().get(0).getAcknowledgedSequence();
+        ReplicaLink source = router.getSources().get(0);
+        checkedSequence = source.getAcknowledgedSequence();
         lagCheckCount++;
-        lagTimer.schedule(LAG_CHECK_INTERVAL_NS);
+        lagTimer.schedule(Math.max(MIN_LAG_CHECK_INTERVAL_NS, source.getJitterAllowanceNs()));
     }
 
     private void startHedgeIfBehind() {

@@ -26,8 +26,9 @@ class WritePacingTest {
     void shouldCombineWritesAtBothEndsOfASlowLink() {
         connect("server", 1_000_000, ConnectionOptions.INTERNAL);
 
-        assertThat(countDelayedMessages(clientProcess, client, server)).isBetween(600, 800);
-        assertThat(countDelayedMessages(serverProcess, server, client)).isBetween(600, 800);
+        // A round costs 260 µs, so one message in 6.5 is written at once.
+        assertThat(countDelayedMessages(clientProcess, client, server)).isBetween(830, 860);
+        assertThat(countDelayedMessages(serverProcess, server, client)).isBetween(830, 860);
     }
 
     @Test

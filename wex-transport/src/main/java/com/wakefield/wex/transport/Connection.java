@@ -209,6 +209,10 @@ public final class Connection {
         handler.onOpen(this);
     }
 
+    long getWriteCostNs() {
+        return options.pacing().getWriteCostNs();
+    }
+
     int getMaxFrameLength() {
         return state == State.OPEN ? options.maxFrameLength() : MAX_HANDSHAKE_FRAME_LENGTH;
     }
@@ -222,7 +226,7 @@ public final class Connection {
             closeSocket(disconnect.reason(), frame.getPayloadText(disconnect));
         } else if (frame.getType() != HeartbeatDecoder.TEMPLATE_ID) {
             handler.onFrame(this, frame);
-        } else if (state == State.OPEN && options.allowsPacing()) {
+        } else if (state == State.OPEN && options.pacing() != Pacing.NONE) {
             probe.onHeartbeat(frame, loop.getNowNs());
             paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
             compressor = paced ? loop.getCompressor() : null;

@@ -10,16 +10,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxPendingBytes the connection is closed if its unsent output grows past this
  * @param heartbeatIntervalNs a heartbeat is sent after each such interval without output
  * @param idleTimeoutNs the connection is closed after this long without input, or without finishing its handshake
- * @param allowsPacing whether a busy event loop may delay and combine writes if the network is slow
+ * @param pacing how far a busy event loop may delay and combine writes if the network is slow
  */
 public record ConnectionOptions(
-        int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs, boolean allowsPacing) {
+        int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs, Pacing pacing) {
     /** For links between the nodes of a cluster. */
-    public static final ConnectionOptions INTERNAL =
-            new ConnectionOptions(256 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(3), true);
+    public static final ConnectionOptions INTERNAL = new ConnectionOptions(
+            256 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(3), Pacing.NODE_LINK);
 
     /** Creates the options of a connection that is never paced. */
     public ConnectionOptions(int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs) {
-        this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, false);
+        this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, Pacing.NONE);
     }
 }

@@ -121,7 +121,7 @@ public final class EventLoop implements AutoCloseable {
         ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, handler);
         Endpoint target = redirects.resolveEndpoint(endpoint);
         Connection connection = new Connection(this, network.connect(target), options, handshake);
-        if (options.allowsPacing() && !Endpoint.isLoopback(target.host())) {
+        if (options.pacing() != Pacing.NONE && !Endpoint.isLoopback(target.host())) {
             connection.enableProbes();
         }
         return connection;

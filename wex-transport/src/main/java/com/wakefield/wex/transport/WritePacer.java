@@ -17,16 +17,17 @@ final class WritePacer {
     static final long MIN_PACED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
 
     private static final long ROUND_COST_NS = MICROSECONDS.toNanos(150);
-    private static final long WRITE_COST_NS = MICROSECONDS.toNanos(40);
 
     /** Lets a few rounds follow each other without a delay. */
     private static final long BURST_ALLOWANCE_NS = MICROSECONDS.toNanos(500);
 
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private long pendingCostNs;
     private long nextRoundNs = Long.MIN_VALUE;
 
     void scheduleFlush(Connection connection) {
         unflushedConnections.add(connection);
+        pendingCostNs += connection.getWriteCostNs();
     }
 
     /** Returns the time of the next round, or {@link Timer#NEVER} if there is nothing to write. */
@@ -40,7 +41,8 @@ final class WritePacer {
             return 0;
         }
         int writeCount = unflushedConnections.size();
-        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + writeCount * WRITE_COST_NS;
+        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + pendingCostNs;
+        pendingCostNs = 0;
         Connection.flushAll(unflushedConnections);
         return writeCount;
     }
