@@ -35,7 +35,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     /** An election disconnects every member, and FIX engines take seconds to reconnect. A crash is noticed at once. */
     private static final long PAUSE_TOLERANCE_NS = SECONDS.toNanos(2);
 
-    /** Each poll takes 1 to 2 microseconds. See journal/fix-load.md. */
+    /** A poll is two empty reads. See journal/fix-load.md. */
     private static final int MAX_ACK_POLL_COUNT = 32;
 
     private final EventLoop loop;

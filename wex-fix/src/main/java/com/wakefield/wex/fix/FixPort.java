@@ -22,7 +22,7 @@ final class FixPort {
     private static final long WAITING_POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
     private static final long PROXY_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
-    /** A node that has known no primary for this long may be cut off, so its members had better try another. */
+    /** A node that has known no primary for this long may be cut off, so its members must try another. */
     private static final long PRIMARY_TIMEOUT_NS = SECONDS.toNanos(1);
 
     /** Where connections go at the moment. */

@@ -34,9 +34,8 @@ final class AdmissionControl {
 
     /** Returns whether an order that has just been read gets busy at once. */
     boolean refusesOrder(long arrivalNs) {
-        long nowNs = loop.getNowNs();
-        return saveLatency.getUnsavedAgeNs(nowNs) - saveLatency.getDistanceNs() > MAX_STALL_NS
-                || (hasQueue() && nowNs - arrivalNs > MAX_QUEUED_NS);
+        return saveLatency.getUnsavedAgeNs() - saveLatency.getDistanceNs() > MAX_STALL_NS
+                || (hasQueue() && loop.getNowNs() - arrivalNs > MAX_QUEUED_NS);
     }
 
     void onRequestAppended(long arrivalNs) {

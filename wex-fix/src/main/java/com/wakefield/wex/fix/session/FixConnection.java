@@ -100,7 +100,7 @@ final class FixConnection implements ByteConnection.Handler {
         Logon logon = Logon.parse(fields);
         ActiveSession session = server.openSession(account, this);
         SessionProtocol existing = session.getProtocol();
-        if (existing != null && !existing.tryVacate()) {
+        if (existing != null && !existing.tryCloseForNewLogon()) {
             throw new ProtocolException("the session is logged on through another connection");
         }
         if (!logon.resetsSeqNum() && logon.msgSeqNum() < session.getNextInboundSeqNum()) {

@@ -19,6 +19,6 @@ public final class FixCounters {
         sink.addCounter("fix_resent_messages", "FIX messages sent for a ResendRequest.", resentCount);
         sink.addCounter("fix_busy_replies", "Orders that the FIX gateway itself refused as busy.", busyCount);
         sink.addCounter("fix_session_rejects", "Messages that got a session-level Reject.", sessionRejectCount);
-        sink.addCounter("fix_refused_logons", "FIX connections closed for want of a valid Logon.", refusedLogonCount);
+        sink.addCounter("fix_refused_logons", "FIX connections closed without a valid Logon.", refusedLogonCount);
     }
 }

@@ -9,7 +9,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.function.Consumer;
 
-/** Sends a Heartbeat on an idle connection, and a TestRequest to a silent member before it gives up on it. */
+/** Sends a Heartbeat on an idle connection, and a TestRequest to a silent member before its timeout. */
 final class Heartbeats {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(200);
     private static final long PROBE_TIMEOUT_NS = SECONDS.toNanos(2);

@@ -22,6 +22,7 @@ final class SaveLatency {
     private final LongArrayQueue unsavedEndPositions = new LongArrayQueue();
     private final LongArrayQueue unsavedWriteTimesNs = new LongArrayQueue();
     private long endPosition;
+    private long unsavedAgeNs;
 
     SaveLatency(Replica<?> replica) {
         this.replica = replica;
@@ -39,6 +40,7 @@ final class SaveLatency {
             unsavedEndPositions.removeLong();
             baseLatency.addSample(nowNs - unsavedWriteTimesNs.removeLong(), nowNs);
         }
+        unsavedAgeNs = unsavedWriteTimesNs.isEmpty() ? 0 : nowNs - unsavedWriteTimesNs.peekLong();
     }
 
     /** Returns the latency that the distance to the backups explains. */
@@ -46,14 +48,12 @@ final class SaveLatency {
         return JITTER_FACTOR * baseLatency.getNs();
     }
 
-    /** Returns the age of the oldest unsaved entry, or 0. */
-    long getUnsavedAgeNs(long nowNs) {
-        return unsavedWriteTimesNs.isEmpty() ? 0 : nowNs - unsavedWriteTimesNs.peekLong();
+    /** Returns the age of the oldest unsaved entry at the last {@link #poll}, or 0. */
+    long getUnsavedAgeNs() {
+        return unsavedAgeNs;
     }
 
-    boolean isAckImminent(long nowNs) {
-        return !unsavedWriteTimesNs.isEmpty()
-                && baseLatency.getNs() < IMMINENT_NS
-                && getUnsavedAgeNs(nowNs) < OVERDUE_NS;
+    boolean isAckImminent() {
+        return !unsavedWriteTimesNs.isEmpty() && baseLatency.getNs() < IMMINENT_NS && unsavedAgeNs < OVERDUE_NS;
     }
 }

@@ -99,10 +99,10 @@ final class SessionProtocol {
     }
 
     /**
-     * Makes way for another connection's Logon if this one is logging out, and returns whether it has. Otherwise it
-     * tests whether the member is still there, so that a dead connection does not block the next attempt too.
+     * Closes this connection if it is logging out, and returns whether it has. Otherwise it tests whether the member is
+     * still there, so that a dead connection does not block the next attempt too.
      */
-    boolean tryVacate() {
+    boolean tryCloseForNewLogon() {
         if (loggingOut) {
             transport.close();
         } else {

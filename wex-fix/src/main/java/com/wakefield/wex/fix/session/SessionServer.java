@@ -98,7 +98,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     /** Returns whether a backup is about to acknowledge an entry. */
     public boolean isAckImminent() {
-        return saveLatency.isAckImminent(loop.getNowNs());
+        return saveLatency.isAckImminent();
     }
 
     /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */

@@ -27,7 +27,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -90,11 +89,6 @@ public final class FixState implements StateMachine {
     /** Returns the wall clock time at which this shard started its trading day. */
     public long getDayStartNs() {
         return dayStartNs;
-    }
-
-    /** Returns the sessions in the order of their creation. */
-    public List<SessionState> getSessions() {
-        return Collections.unmodifiableList(sessions);
     }
 
     public @Nullable SessionState findSession(int session) {

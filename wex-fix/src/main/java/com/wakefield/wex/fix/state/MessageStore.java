@@ -18,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class MessageStore {
     /** The offset of the frame in a slot. */
-    public static final int FRAME_OFFSET = Long.BYTES;
+    static final int FRAME_OFFSET = Long.BYTES;
 
     private static final int SLOT_LENGTH = FRAME_OFFSET
             + Frame.HEADER_LENGTH
@@ -26,7 +26,7 @@ public final class MessageStore {
     private static final int SLOTS_PER_BLOCK = 128;
 
     /** The length of a block, which is the payload of its record. */
-    public static final int BLOCK_LENGTH = SLOTS_PER_BLOCK * SLOT_LENGTH;
+    static final int BLOCK_LENGTH = SLOTS_PER_BLOCK * SLOT_LENGTH;
 
     private final UnsafeBuffer openBlock = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
     private final LongTable positionsByBlockNumber;
@@ -37,24 +37,24 @@ public final class MessageStore {
     }
 
     /** Returns the offset of the slot of {@code seqNum} in its block. */
-    public static int getSlotOffset(long seqNum) {
+    static int getSlotOffset(long seqNum) {
         return (int) (seqNum % SLOTS_PER_BLOCK) * SLOT_LENGTH;
     }
 
-    public long getNextSeqNum() {
+    long getNextSeqNum() {
         return nextSeqNum;
     }
 
-    public boolean isInOpenBlock(long seqNum) {
+    boolean isInOpenBlock(long seqNum) {
         return getBlockNumber(seqNum) == getBlockNumber(nextSeqNum);
     }
 
-    public DirectBuffer getOpenBlock() {
+    DirectBuffer getOpenBlock() {
         return openBlock;
     }
 
     /** Returns the output log position of the full block that holds {@code seqNum}. */
-    public long getBlockPosition(long seqNum) {
+    long getBlockPosition(long seqNum) {
         return positionsByBlockNumber.get(getBlockNumber(seqNum));
     }
 

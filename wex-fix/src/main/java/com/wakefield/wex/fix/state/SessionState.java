@@ -14,7 +14,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** The replicated state of one FIX session. Only {@link FixState} changes it. */
 public final class SessionState {
     /** How many of a session's closed orders a status request or a late cancel can still find. */
-    public static final int RETAINED_CLOSED_ORDER_COUNT = 4_096;
+    private static final int RETAINED_CLOSED_ORDER_COUNT = 4_096;
 
     /** Bounds the memory of the replaces past the daily limit whose ClOrdID a cancel can name. */
     static final int MAX_UNRECORDED_ALIAS_COUNT = 1_000_000;
