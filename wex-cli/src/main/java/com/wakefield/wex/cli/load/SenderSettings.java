@@ -23,7 +23,7 @@ record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int ti
         int gatewayCount = config.getNodes(NodeKind.GATEWAY).size();
         // A sender makes the same system calls as the gateway at the other end, so on one machine they get equal cores.
         // Elsewhere, each thread paces its writes alone, and needs three more cores for its packets.
- int maxThreadCount = isLocal ? Math.min(gatewayCount, coreCount * 3 / 8) : coreCount / 4;
+        int maxThreadCount = isLocal ? Math.min(gatewayCount, coreCount * 3 / 8) : coreCount / 4;
         int neededThreadCount = (int) Math.ceil(SessionPlan.estimateTotalCores(sessions) / TARGET_THREAD_UTILIZATION);
         int defaultThreadCount = options.ordered ? 1 : Math.max(1, Math.min(neededThreadCount, maxThreadCount));
         int threadCount = Math.min(requireNonNullElse(options.threads, defaultThreadCount), sessions.size());

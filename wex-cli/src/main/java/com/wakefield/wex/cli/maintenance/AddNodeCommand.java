@@ -6,6 +6,7 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.HostsFile;
+import com.wakefield.wex.config.Names;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
@@ -81,7 +82,7 @@ public final class AddNodeCommand extends TopologyCommand {
         }
         int lastTier = nodes.stream().mapToInt(NodeConfig::tier).reduce(1, Math::max);
         return new NodeConfig(
-                name,
+                Names.requireValid(name),
                 kind,
                 chooseHost(nodes),
                 NodePlanner.assignPorts(
