@@ -48,6 +48,12 @@ counters, so the loss is inferred. For a stalled subscriber the terms are then a
 Two changes. An attempt whose TCP handshake has not finished after 133 ms is replaced, up to four times per outage; alone, that is the
 fifth row. A subscriber that resumes pings its relay, and waits 133 ms instead of 400; alone, that is the third row.
 
+A relay's new link also started with 1 KiB of credit. With 256 KiB, 4,000 empty books are current 29 simulated ms after the relay
+is ready, instead of 68.
+
+With real processes (6,000 subscribers, one of three relays frozen, 9 oversubscribed CPUs, one run each), the stalling subscribers'
+catch-up was 942 ms with only the first two changes, and 562 ms with those of [feed-latency.md](feed-latency.md) as well.
+
 Not built: a shorter timeout for the whole attempt, because an overloaded relay would never finish a handshake; and parallel attempts,
 which need a socket each. So a next relay that is frozen, whose kernel still connects, costs 1.2 s.
 

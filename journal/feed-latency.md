@@ -121,10 +121,14 @@ books take 18%, and applying differences 6%. Slow readers are 30% of the subscri
 | While behind, skip every second round of a slow reader; no heartbeats without credit | 46,600 to 47,200 | 87, 91, 94% | 107, 108, 108 | 134, 145, 158 |
 | **And do not answer its pongs with a write** | 43,700, 44,600 | 95, 90% | 109, 107 | 166, 151 |
 
-The median shows that the relay now keeps up. The p99 is still a miss on this busy host, and the last step's gain shows only in the
+The median shows that the relay kept up in these runs. The p99 is still a miss on this busy host, and the last step's gain shows only in the
 writes. Dropping the heartbeats alone changed nothing measurable; I kept it because a subscriber whose pongs are lost now fails over.
-Skipping two rounds of three raised the slow readers' catch-up from 755 to 902 ms. The cost of skipping one is that a subscriber that has
-just resumed counts as slow, so its catch-up on a loaded relay is 200 to 350 ms instead of 110 to 240.
+Skipping two rounds of three raised the slow readers' catch-up from 755 to 902 ms. One late pong at first sufficed to count as slow, which
+put healthy subscribers' p99.9 at 204 ms with 4,000 subscribers. With two in a row it was 155 ms (one run each), but the p99 was still 138.
+The final code at 5,000 had 123 / 173 ms with the relay at 98%, so the host's load decides whether it keeps up.
+
+With 1,250 subscribers, the share of one relay in `benchmarks/itch`, ITCH had a p99 of 4.3 and 4.4 ms. Readers that poll every 0.4 ms, to
+spare the publisher their wake-ups, had 6.0 ms in a noisier run, and I did not keep them.
 
 ## Why catch-up takes 650 ms
 

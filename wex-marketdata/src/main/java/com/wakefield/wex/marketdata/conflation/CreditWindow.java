@@ -14,6 +14,9 @@ public final class CreditWindow {
     static final int MIN_BYTES = 1024;
     static final int MAX_BYTES = 1 << 20;
 
+    /** After a failover a relay needs an image of every book, which takes many round trips from the minimum. */
+    private static final int INITIAL_RELAY_BYTES = 256 * 1024;
+
     private static final double DECAY_TIME_NS = 200e6;
     private static final double NO_BACKLOG_DECAY_TIME_NS = 280e6;
 
@@ -29,9 +32,12 @@ public final class CreditWindow {
     private long lastPongNs;
     private long lastPongIntervalNs;
     private boolean backlogged = true;
+    private boolean wasBacklogged;
 
+    /** Creates the window of a child relay. */
     public CreditWindow() {
         this(0);
+        windowBytes = INITIAL_RELAY_BYTES;
     }
 
     /** An {@code intervalMs} above 125 extends the window without backlog, or nearly every round would have a ping. */
@@ -58,9 +64,9 @@ public final class CreditWindow {
         return pingPosition;
     }
 
-    /** Returns whether the last pong showed a backlog. */
+    /** Returns whether the last two pongs showed a backlog. A single one may follow a mere pause. */
     boolean isReadingSlowly() {
-        return backlogged && lastPongIntervalNs > BACKLOG_ROUND_TRIP_NS;
+        return backlogged && wasBacklogged && lastPongIntervalNs > BACKLOG_ROUND_TRIP_NS;
     }
 
     /** Returns whether less than a third of the window is unread. */
@@ -71,6 +77,7 @@ public final class CreditWindow {
     /** Returns credit up to {@code position}. Ignores an unsolicited pong, which WebSocket clients may send. */
     public void onPong(long position, long nowNs) {
         if (position > acknowledgedPosition && position <= pingPosition) {
+            wasBacklogged = backlogged;
             backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
             double decayTimeNs = backlogged ? DECAY_TIME_NS : noBacklogDecayTimeNs;
             long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / decayTimeNs));
