@@ -207,3 +207,76 @@ That leaves 1.9, 2.7 and 2.8 ms, and 2.5, 3.8 and 3.8 ms. About 60% is prefetchi
 `benchmarks/matcher-day` now sends entries of 64 inputs into reserved capacity, as a replica gets them. At commit 9770fd7, 3.5 billion
 messages on 2 million orders in 2,000 books took 52 minutes, about half of it in the generator. Native memory was the reserved 216,000,064 bytes
 at all 20 samples. The heap, mostly the generator's, was 121 MB at the first sample and 120 MB at the others.
+
+## Fourth pass: lookups before the branch
+
+Three CPUs of an AMD EPYC (family 26) guest at load average 20 to 75, without performance counters. The variants alternate with exchange-core on one thread,
+in their own class loaders, every 65,536 commands. A figure is the mean of six processes' median speedups, with six new seeds per comparison.
+One build varies by about 0.07 either way between processes, so a difference under 0.03 is noise.
+
+Timer samples on the disassembly put 22% of the small book's time in the order index, 10% in decoding and 7% in the benchmark's report listener.
+The index's samples lay along one chain: hash, page table, bucket, page table, order. It starts right after the mispredicted branch on the
+action, when the processor has no other work, and a cancel computed the hash twice. So the third pass was wrong to acquit dependency chains.
+
+| Change | Speedup without, with | Outcome |
+|---|---|---|
+| Compute each request's bucket once, before the batch runs; grow the index only between batches | 1.24, 1.29 | kept |
+| Do that in the decoding loop | 1.29, 1.29 | kept for the next row |
+| Look up the symbol there too, instead of in a loop of its own | 1.26, 1.32 | kept |
+| Resolve the session there too | 1.32, 1.29 | |
+| Load the session and the bucket's first order there / in a loop of their own | 1.32, 1.29 / 1.33, 1.30 | |
+| Copy the frames to native memory and read fields in place (three processes) | 1.19, 1.16 | |
+| Scan all frame headers before decoding | 1.26, 1.21 | nothing overlaps the scan's cache misses |
+| A constant record size, for a shift instead of a multiplication | 1.29, 1.27 | |
+| Store an order's key instead of its price | 1.27, 1.28 | |
+| Reports in native memory / written by one method with 15 stores | 1.27, 1.30 / 1.37, 1.38 | |
+| Test for a plain cancel first / dispatch through a table of handlers | 1.27, 1.28 / 1.26, 1.24 | |
+| A cheaper symbol hash, and the book's address in the request | 1.37, 1.36 | |
+| 7 buckets an order / no shared line for neighboring IDs | 1.30, 1.30 / 1.30, 1.31 | |
+| `-XX:CompileCommand=dontinline` for ten methods | 1.37, 1.44 | needs method names in the launcher; not tried with a node's compiler options |
+
+The wrong guess was that fewer instructions would add up: five rows remove some, and none gains beyond the noise. Of 82 ns, decoding and the lookups
+alone took 17, and the reports with their listener 11. With no reports at all, 1.30 became 1.53. **The small book is at 1.32 to 1.37, and still misses 1.5.**
+
+Against the previous code, 2 million orders gained 3% to 6% in one book and 0% to 5% in 2,000 books. One input per entry gained 3%. A lone enter that
+`benchmarks/matcher-extremes` times by itself got slower, from 0.07 to 0.10 us in a single level; the cause was not found.
+
+JMH (`-f 1 -wi 2 -w 1 -i 3 -r 1 -p inputsPerEntry=32`, seeds 101 to 103, alternately, load average 23 to 58), in ns. Load slows exchange-core more,
+and these runs are too short to average it out, so the ratios above are the better estimate.
+
+| Books | Before | After | exchange-core | Speedup |
+|---|---|---|---|---|
+| 1, with 1,000 orders | 113, 111, 102 | 97, 82, 83 | 130, 145, 129 | 1.34, 1.76, 1.56 |
+| 1, with 2 million | 322, 427, 453 | 321, 388, 439 | 895, 1,073, 875 | 2.8, 2.8, 2.0 |
+| 2,000, with 2 million | 215, 320, 276 | 308, 351, 224 | 1,720, 1,876, 1,658 | 5.6, 5.3, 7.4 |
+
+## Long sweeps without descents
+
+Even in a book of only 5,000 levels, just written and so cached, a sweep took 0.6 to 1.0 ms: misses were only half of the cost. Each level still took two trie descents,
+and two more in a fill-or-kill. Only a level's first order was prefetched, so 5,000 orders at one price were as slow as 5,000 levels.
+Speedups over the start, on three seeds, with the variants alternating:
+
+| Change | 5,000 sparse levels | As fill-or-kill | 5,000 orders at one price |
+|---|---|---|---|
+| `LevelScanner` reads levels in growing batches; prefetching follows the queues | 0.98, 1.05, 1.01 | 1.20, 1.21, 1.14 | 1.09, 1.07, 1.05 |
+| Also, the trie keeps the path to its lowest level | 1.20, 1.21, 1.17 | 1.20, 1.48, 1.27 | 1.09, 1.05, 1.03 |
+| Rejected: batches of at most 64 instead of 128 | 1.15, 1.19, 1.14 | 1.27, 1.39, 1.26 | 1.10, 1.07, 1.06 |
+| Rejected: at most 512 | 1.16, 1.18, 1.12 | 1.25, 1.45, 1.21 | 1.05, 1.03, 1.01 |
+
+Shapes that were not used for tuning, one run each: 1.37 for a million orders over a million ticks, 1.60 for a fill-or-kill at 25 orders a level, 1.23 for
+20 fills in deep queues, **0.95** for 20 fills in sparse levels, and 1.01 and 1.05 for a fill-or-kill of two fills.
+
+`benchmarks/matcher-extremes --reserve`, alternately, at load average 27 to 43, in ms:
+
+| Case | Before | After |
+|---|---|---|
+| Sweep, median | 1.59, 1.38, 1.73 | 1.48, 0.94, 1.02 |
+| Sweep, maximum | 3.0, 2.6, 3.2 | 2.2, 1.6, 2.3 |
+| Fill-or-kill, median | 2.15, 2.51, 2.54 | 1.72, 1.06, 1.85 |
+| Fill-or-kill, maximum | 2.7, 3.6, 4.0 | 2.1, 1.7, 2.4 |
+| Step of a mass cancel, maximum | 0.37, 1.05, 0.43 | 0.91, 0.30, 0.23 |
+| Enter while books grow, maximum | 0.23, 1.46, 1.24 | 1.23, 0.27, 2.73 |
+| Empty input, maximum | 0.11, 0.44, 0.15 | 0.09, 0.07, 0.25 |
+
+**A sweep of 5,000 cold levels still exceeds 1 ms.** Prefetching is 59% of its profile. Seven cold lines a level at 16 to 25 ns each are 0.6 to 0.9 ms
+before any trade, so only the designs rejected above would bound it.

@@ -23,8 +23,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * offset  size  field
  *      0     2  offset of the block's end
  *      2     2  number of reports in the block
- *      4   112  the block's last report, or zeros
- *    116     -  the block
+ *      4   104  the block's last report, or zeros
+ *    108     -  the block
  * </pre>
  */
 final class OpenBlocks {
