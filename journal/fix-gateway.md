@@ -34,7 +34,7 @@ failover get busy, and only once every partition is up, because the state machin
 |---|---|
 | QuickFIX/J | Its sessions own threads, timers and a synchronous store, so the simulator cannot run them, and it allocates per field. The tests use it as the independent engine and validator |
 | Artio | Not tried. Its session layer needs Aeron and its own archive, and its codecs a generator in the build |
-| Philadelphia 2.0.0 | Chosen for parsing, encoding and constants. `FIXConnection` numbers a message as it writes it, spins on a full socket and only gap-fills, so the session layer is ours |
+| Philadelphia 2.0.0 | Chosen for parsing and constants, and at first for encoding. `FIXConnection` numbers a message as it writes it, spins on a full socket and only gap-fills, so the session layer is ours |
 
 Reading its source showed what needs a guard. The parser accepts any BeginString and a negative BodyLength, which moves its position
 backwards. `asFloat` goes through a double, `asInt` overflows silently, and timestamps with microseconds are refused.
@@ -80,3 +80,36 @@ Its log showed a new order between the resent messages 408 and 409, written by a
 minute later. So 409 had overtaken 408 on the wire (inferred; I have no packet capture). We dropped it, and repeated a ResendRequest only
 at a Heartbeat, which a member that keeps sending orders never sends. The gateway now also repeats it once no resent message has come
 for a second. Queueing early messages instead would need memory per session, and a limit with the same fallback.
+
+## Cancel on disconnect across failovers
+
+The promise check saw orders survive 7.06 and 7.34 s with a grace period of 2.5 s. Neither case kept the documented promise. The runs'
+journals were gone, so I reproduced their faults in the simulator.
+
+- **The primary was paused, and then a node wiped.** Each new primary started the whole period again, so three failovers turned 10 s into
+  16 s. The start is now a journal input. Using the last entry's time instead would cancel at every failover of an idle shard.
+- **Both backups were killed.** The primary keeps its native logins for 2.2 s, until it steps down, and only then do the partitions start
+  their 7.5 s. Closing the native login at a logoff would make that exact, but drop copies need its reports. The documentation was wrong,
+  and now gives the real bound.
+
+## The queueing limit
+
+The first thresholds were 100 ms of socket backlog, and 256 KiB unsaved for 5 ms. The second also refused 481 of 2,000 orders only
+because the simulated backups were far away.
+
+| Option | Outcome |
+|---|---|
+| Time every request | Rejected by reasoning: class loading or one descheduling would refuse a lone order |
+| Subtract the lowest save latency once | Rejected by reasoning: the VMs' p99 round trip is three times their lowest |
+| Sample one entry at a time | Failed 2 of 20 seeds: a sample could start in mid-flight, and made the distance too short |
+| **Time each request behind 32 others, when it is read and when it is saved** | Kept. An expired order is not forwarded, and a busy report is journaled for it |
+
+**The limit costs throughput past saturation.** Offered 80,000 and 130,000 messages/s on crowded CPUs, a shard with the old thresholds
+executed 76,000 and 116,000, at a p50 of 17 and 59 ms. With the limit it executes 42,000 to 71,000 and 44,000 to 56,000. At first its
+iterations took 5 ms, and 94% of the orders that it saved had expired, whichever session sent them. Not storing refused orders changed
+no total by itself. Also refusing the largest senders early left 47% expired, in one run, and the same total.
+
+## QuickFIX/J and a node without a primary
+
+QuickFIX/J 2.3.1 resets its host index after every successful connect. A node that was cut off from its peers accepted and then closed,
+so an engine that listed it first would never have tried another. Such a node now stops listening. A frozen process still accepts.

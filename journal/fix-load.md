@@ -21,7 +21,22 @@ run. And raising the history version made the reader refuse version 1 until a re
 
 On 14 busy cores, with 20 FIX sessions and 5,000 to 15,000 messages/s: two `fix-failover` runs, and 361 random faults on all kinds of
 node in six runs. No violation; four of the eight runs did not judge feed catch-up.
-Four random runs had an acknowledgement gap of 7 to 29 s, which was not traced. No faults were injected at 150,000/s.
+Four random runs had an acknowledgement gap of 7 to 29 s, traced below. No faults were injected at 150,000/s.
+
+### The long gaps
+
+The gap is measured per partition over all sessions, so a FIX outage cannot cause it while native sessions trade. Those four runs' files
+were gone, so I ran 40 s at 8,000 messages/s again, with 20 FIX and 20 native sessions:
+
+| CPUs | Seeds | Longest gaps in s |
+|---|---|---|
+| 7 | 101 to 105, 121 | 2.3, 0.2, 1.3, 0.5, 2.3, 4.2 |
+| 4, shared with 12 busy loops | 111 to 114 | 0.6, **19.6**, **14.9**, 0.2 |
+
+In both long gaps, and in that of 4.2 s, a double fault had restarted two replicas of one partition, which then needs all three votes.
+In seed 112 the slower JVM took 19.3 s to start and connect; the election followed 52 ms later, and the gateways had a primary after
+0.4 s. That the four earlier gaps had this cause is an inference. I changed no code: electing without the third replica could lose
+saved entries. The documentation of the result line now says what the gap is.
 
 ## Speed
 
@@ -60,3 +75,26 @@ More shards do not fit on 32 cores, because backups have their own CPUs too. Not
 1. One native connection per shard and order gateway instead of one per session, which removes up to half of the socket calls.
 2. Formatting straight into the output buffer. That would leave the FIX library only the parsing.
 3. Prefetching an entry's table slots before applying it, as the matcher does.
+
+## The busiest shard alone
+
+One shard with 33 sessions at 42,000 messages/s ran on 7 CPUs, with its primary pinned, polling and warmed up. The other 25 CPUs were
+busy (load average 25 to 70), and the same code's p50 varied threefold between runs. The partition and all disk threads shared a few
+CPUs, so the tails are mostly this setup's: 0.3% of the primary's iterations exceeded 1 ms.
+
+| Change | Measure | Before | After | |
+|---|---|---|---|---|
+| Write fields in place, without `FIXMessage` | Formatting, µs a request, two profiles each | 1.6, 2.7 | 1.0, 1.1 | Kept |
+| Overlap a request's cache misses; zero blocks without a native call | Applying, relative to the unchanged parsing | 2.8, 3.2 | 3.3 | Reverted: no gain |
+| Write the native links before formatting replies | p50 in µs | 998 | 1,128 | Not kept |
+| Also read the backups' sockets once more in each iteration | p50 in µs | 998 | 945 | Not kept |
+| Poll the backups until one acknowledges | p50 in µs | 998 | 721 | Kept |
+
+The last three were switched every second within one run, and are medians of eight seconds each. A backup acknowledges in 25 µs, but
+the primary saw that only after a whole iteration, 130 to 250 µs later. A request now passes the event loop twice instead of four times.
+Separate runs agree: p50 was 1,458 to 2,059 µs in four runs before, and 789 to 1,220 µs in six after. The best of those had a p99 of
+1.9 ms, the worst 33 ms; before, 6.3 ms to infinite. The runs after still had the prefetching (commit "Overlap the cache misses of a
+FIX request").
+
+Socket calls are now 60% of the primary's time, and the native links' 26%. Next would be one native connection per shard, and
+assigning members to shards by load instead of by hash, which would cut the busiest shard's share from 28% to 17%.

@@ -99,7 +99,7 @@ partitions, power loss, sustained overload, TLS, collars, `next-day`, and whethe
    recovering backup acknowledges only after its replay. Ending it at the next input would excuse any idle time, so the primary now journals
    the end of a wait above 100 ms. That run's journals were not available and I did not repeat it: the cause is inferred from the code.
 9. **Within the promise.** A FIX session's orders survived 7.34 s without a logon while its shard had no quorum. My threshold is 6.9 s, but
-   `docs/fix.md` allows 7.5 s for that case.
+   `docs/fix.md` allows 7.5 s for that case. (That bound was wrong; see fix-gateway.md.)
 10. **Probably my client.** One subscriber got one symbol's last book 4.5 s late, in mid-run; another had it after 143 ms. It read nothing for 3.9 s,
     and then 119 unconflated updates from before that gap. So the relay had produced them in time, and I infer that the Python process stalled.
 

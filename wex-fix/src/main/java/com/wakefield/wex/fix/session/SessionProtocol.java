@@ -36,7 +36,9 @@ final class SessionProtocol {
     private final Heartbeats heartbeats;
     private final Timer readTimer;
     private final InboundGap gap = new InboundGap();
-    private boolean loggingOut;
+    private long batchArrivalNs;
+private int batchIndex;
+private boolean loggingOut;
 
     SessionProtocol(SessionServer server, ActiveSession session, FixTransport transport) {
         this.server = server;
@@ -200,18 +202,20 @@ final class SessionProtocol {
                 long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
                 Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
             }
-            boolean busy =
+            batchIndex = transport.getArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
+batchArrivalNs = transport.getArrivalNs();
+boolean busy =
                     (msgType == FIX44MsgTypes.NewOrderSingle || msgType == FIX44MsgTypes.OrderCancelReplaceRequest)
                             && isBusy();
             server.getInputs()
                     .appendInput(server.getRequestParser().parse(msgType, fields, account.session(), msgSeqNum, busy));
-            server.getAdmission().onRequestAppended(transport.getArrivalNs());
+            server.getAdmission().onRequestAppended(batchArrivalNs);
             server.getCounters().busyCount += busy ? 1 : 0;
         }
     }
 
     private boolean isBusy() {
-        return !session.getLink().isLoggedIn() || server.getAdmission().refusesOrder(transport.getArrivalNs());
+        return !session.getLink().isLoggedIn() || server.getAdmission().refusesOrder(batchArrivalNs, batchIndex);
     }
 
     private void requestMissingMessages() {
