@@ -28,9 +28,6 @@ final class Arena implements AutoCloseable {
     private final Long2LongHashMap freeListsByLength = new Long2LongHashMap(NULL);
     private long endAddress = Long.BYTES;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-    private long prefetchedSum;
-
     /** Returns the address of {@code length} zeroed bytes. */
     long allocate(int length) {
         long address = freeListsByLength.remove(length);
@@ -40,11 +37,7 @@ final class Arena implements AutoCloseable {
         if (getLong(address) != NULL) {
             freeListsByLength.put(length, getLong(address));
         }
-        // Faster for short blocks than setMemory, which is a native call.
-        UnsafeBuffer buffer = getBuffer(address);
-        for (int offset = 0; offset < length; offset += Long.BYTES) {
-            buffer.putLong(getOffset(address) + offset, 0);
-        }
+        getBuffer(address).setMemory(getOffset(address), length, (byte) 0);
         return address;
     }
 
@@ -67,11 +60,6 @@ final class Arena implements AutoCloseable {
 
     void putLong(long address, long value) {
         getBuffer(address).putLong(getOffset(address), value);
-    }
-
-    /** Loads the cache line of {@code address}. Nothing depends on the result, so consecutive misses overlap. */
-    void prefetch(long address) {
-        prefetchedSum += getLong(address);
     }
 
     long getUsedBytes() {

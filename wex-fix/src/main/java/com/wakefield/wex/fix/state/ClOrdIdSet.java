@@ -59,11 +59,6 @@ final class ClOrdIdSet {
         return size;
     }
 
-    void prefetch(long fingerprint) {
-        bitmapsByGroup.prefetch(fingerprint | GROUP_MASK);
-        fingerprints.prefetch(fingerprint);
-    }
-
     boolean contains(long fingerprint) {
         return (bitmapsByGroup.get(fingerprint | GROUP_MASK) & getBit(fingerprint)) != 0
                 || fingerprints.contains(fingerprint);

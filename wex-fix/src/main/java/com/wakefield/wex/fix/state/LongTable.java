@@ -49,14 +49,6 @@ final class LongTable {
         return mixed ^ (mixed >>> 31);
     }
 
-    /** See {@link Arena#prefetch}. */
-    void prefetch(long key) {
-        if (directory.length > 0) {
-            long hash = computeHash(key);
-            arena.prefetch(getSlot(getPage(hash), (int) hash));
-        }
-    }
-
     boolean contains(long key) {
         return findOccupiedSlot(key) != Arena.NULL;
     }

@@ -70,14 +70,6 @@ final class OrderTable {
         return wrapUnlessNull(addressesByFingerprint.get(fingerprint));
     }
 
-    void prefetchFirstOrderId(long firstOrderId) {
-        addressesByFirstOrderId.prefetch(firstOrderId);
-    }
-
-    void prefetchFingerprint(long fingerprint) {
-        addressesByFingerprint.prefetch(fingerprint);
-    }
-
     void setAcceptanceSequence(Order accepted, long reportSequence) {
         arena.putLong(accepted.getAddress() + ACCEPTANCE_SEQUENCE_OFFSET, reportSequence);
     }
@@ -133,28 +125,17 @@ final class OrderTable {
         oldestClosedAddress = arena.getLong(address + NEXT_CLOSED_OFFSET);
         closedCount--;
         long firstOrderId = order.wrap(arena, address).read().firstOrderId();
-        addressesByFirstOrderId.prefetch(firstOrderId);
-        arena.prefetch(oldestClosedAddress);
-        arena.prefetch(oldestClosedAddress + NEXT_CLOSED_OFFSET);
-        long firstAlias = arena.getLong(address + FIRST_ALIAS_OFFSET);
-        for (long alias = firstAlias; alias != Arena.NULL; alias = arena.getLong(alias + NEXT_ALIAS_OFFSET)) {
-            addressesByFingerprint.prefetch(arena.getLong(alias));
-        }
         if (firstOrderId != 0) {
             addressesByFirstOrderId.remove(firstOrderId);
         }
-        removeAliases(firstAlias);
-        arena.free(address, ORDER_LENGTH);
-    }
-
-    private void removeAliases(long firstAlias) {
-        long alias = firstAlias;
+        long alias = arena.getLong(address + FIRST_ALIAS_OFFSET);
         while (alias != Arena.NULL) {
             long nextAlias = arena.getLong(alias + NEXT_ALIAS_OFFSET);
             addressesByFingerprint.remove(arena.getLong(alias));
             arena.free(alias, ALIAS_LENGTH);
             alias = nextAlias;
         }
+        arena.free(address, ORDER_LENGTH);
     }
 
     private @Nullable Order wrapUnlessNull(long address) {

@@ -26,7 +26,6 @@ final class RequestProcessor {
 
     private final FixState state;
     private final Outbox outbox;
-    private long targetFingerprint;
 
     RequestProcessor(FixState state, Outbox outbox) {
         this.state = state;
@@ -36,15 +35,12 @@ final class RequestProcessor {
     void onRequest(SessionState session, FixRequestInputDecoder input) {
         state.getListener().onRequestInput();
         session.nextInboundSeqNum = input.msgSeqNum() + 1;
-        targetFingerprint =
-                input.msgType() == FIX44MsgTypes.NewOrderSingle ? 0 : ClOrdIds.computeTargetFingerprint(input);
         if (input.msgType() == FIX44MsgTypes.OrderStatusRequest) {
             onStatusRequest(session, input);
             return;
         }
         Action action = input.request().action();
         long fingerprint = ClOrdIds.computeFingerprint(input);
-        prefetchSlots(session, action, fingerprint);
         if (session.usedClOrdIds.contains(fingerprint)) {
             onDuplicate(session, input, fingerprint);
             return;
@@ -131,7 +127,7 @@ Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() :
     }
 
     private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long fingerprint, short reason) {
-        Order order = findTarget(session);
+        Order order = findTarget(session, input);
         if (order == null || !order.isOpen()) {
             sendReject(session, input, order, (order == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
             return;
@@ -160,7 +156,7 @@ Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() :
 
     private void onDuplicate(SessionState session, FixRequestInputDecoder input, long fingerprint) {
         boolean isNewOrder = input.request().action() == Action.ENTER;
-        Order order = isNewOrder ? session.getOwnOrders().findByFingerprint(fingerprint) : findTarget(session);
+        Order order = isNewOrder ? session.getOwnOrders().findByFingerprint(fingerprint) : findTarget(session, input);
         if (isNewOrder && order != null && Booleans.decode(input.possResend())) {
             outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
             outbox.setOrder(order);
@@ -171,7 +167,7 @@ Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() :
     }
 
     private void onStatusRequest(SessionState session, FixRequestInputDecoder input) {
-        Order order = findTarget(session);
+        Order order = findTarget(session, input);
         FixOrderMessageEncoder message =
                 outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
         ClOrdIds.copyIdToOrig(input, message);
@@ -189,19 +185,8 @@ Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() :
         state.getListener().onRequest(session, session.pendingRequests.add(input, firstOrderId, symbol));
     }
 
-    private void prefetchSlots(SessionState session, Action action, long fingerprint) {
-        OrderTable orders = session.getOwnOrders();
-        session.usedClOrdIds.prefetch(fingerprint);
-        orders.prefetchFingerprint(fingerprint);
-        if (action == Action.ENTER) {
-            orders.prefetchFirstOrderId(session.getNextRequestId());
-        } else {
-            orders.prefetchFingerprint(targetFingerprint);
-        }
-    }
-
-    private @Nullable Order findTarget(SessionState session) {
-        return session.getOwnOrders().findByFingerprint(targetFingerprint);
+    private static @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
+        return session.getOwnOrders().findByFingerprint(ClOrdIds.computeTargetFingerprint(input));
     }
 
     private static boolean hasSameTerms(FixRequestInputDecoder replace, FixOrderDecoder order) {
