@@ -92,7 +92,7 @@ CPUs, so the tails are mostly this setup's: 0.3% of the primary's iterations exc
 
 The last three were switched every second within one run, and are medians of eight seconds each. A backup acknowledges in 25 µs, but
 the primary saw that only after a whole iteration, 130 to 250 µs later. A request now passes the event loop twice instead of four times.
-Separate runs agree: p50 was 1,458 to 2,059 µs in four runs before, and 789 to 1,220 µs in six after. The best of those had a p99 of
+Separate runs with that CPU layout agree: p50 was 1,458 to 2,059 µs in four runs before, and 789 to 1,220 µs in six after. The best of those had a p99 of
 1.9 ms, the worst 33 ms; before, 6.3 ms to infinite. The runs after still had the prefetching (commit "Overlap the cache misses of a
 FIX request").
 

@@ -81,28 +81,28 @@ class OverloadTest {
     }
 
     @Test
-void shouldRefuseTheSessionThatSendsMostOnceOrdersExpire() {
-TestInitiator heavyMember = exchange.logOn("fix-1");
-TestInitiator lightMember = exchange.logOn("fix-2");
-exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
-sendOrders(heavyMember, 0, 100);
-exchange.runForMs(7);
-exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
-assertThat(countAcceptedOrders(heavyMember, 100)).isEqualTo(UNTIMED_REQUEST_COUNT);
-SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+    void shouldRefuseTheSessionThatSendsMostOnceOrdersExpire() {
+        TestInitiator heavyMember = exchange.logOn("fix-1");
+        TestInitiator lightMember = exchange.logOn("fix-2");
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+        sendOrders(heavyMember, 0, 100);
+        exchange.runForMs(7);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+        assertThat(countAcceptedOrders(heavyMember, 100)).isEqualTo(UNTIMED_REQUEST_COUNT);
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
 
-primary.execute(primary::pause);
-exchange.waitUntil(primary::isPaused);
-sendOrders(heavyMember, 100, 200);
-sendOrders(lightMember, 0, 8);
-exchange.runForMs(2);
-primary.resume();
+        primary.execute(primary::pause);
+        exchange.waitUntil(primary::isPaused);
+        sendOrders(heavyMember, 100, 200);
+        sendOrders(lightMember, 0, 8);
+        exchange.runForMs(2);
+        primary.resume();
 
-assertThat(countAcceptedOrders(heavyMember, 100)).isLessThanOrEqualTo(UNTIMED_REQUEST_COUNT);
-assertThat(countAcceptedOrders(lightMember, 8)).isEqualTo(8);
-}
+        assertThat(countAcceptedOrders(heavyMember, 100)).isLessThanOrEqualTo(UNTIMED_REQUEST_COUNT);
+        assertThat(countAcceptedOrders(lightMember, 8)).isEqualTo(8);
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(ints = {4, 20, 70})
     void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs) {
         for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {

@@ -37,8 +37,8 @@ final class SessionProtocol {
     private final Timer readTimer;
     private final InboundGap gap = new InboundGap();
     private long batchArrivalNs;
-private int batchIndex;
-private boolean loggingOut;
+    private int batchIndex;
+    private boolean loggingOut;
 
     SessionProtocol(SessionServer server, ActiveSession session, FixTransport transport) {
         this.server = server;
@@ -203,8 +203,8 @@ private boolean loggingOut;
                 Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
             }
             batchIndex = transport.getArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
-batchArrivalNs = transport.getArrivalNs();
-boolean busy =
+            batchArrivalNs = transport.getArrivalNs();
+            boolean busy =
                     (msgType == FIX44MsgTypes.NewOrderSingle || msgType == FIX44MsgTypes.OrderCancelReplaceRequest)
                             && isBusy();
             server.getInputs()

@@ -105,13 +105,13 @@ final class RequestProcessor {
     }
 
     private void onNewOrder(SessionState session, FixRequestInputDecoder input, long fingerprint, short reason) {
-// Storing a busy order would make refusing it nearly as expensive as accepting it.
-if (reason == FixReason.BUSY.getCode()) {
-sendReject(session, input, null, reason);
-return;
-}
-OrderTable orders = session.getOwnOrders();
-Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() : 0);
+        // Storing a busy order would make refusing it nearly as expensive as accepting it.
+        if (reason == FixReason.BUSY.getCode()) {
+            sendReject(session, input, null, reason);
+            return;
+        }
+        OrderTable orders = session.getOwnOrders();
+        Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() : 0);
         orders.addAlias(order, fingerprint);
         describeRejectedOrder(input, order.update());
         ClOrdIds.copyId(input, order.update());
