@@ -97,6 +97,8 @@ final class FixTransport implements ByteConnection.Handler {
 
     @Override
     public void onClose() {
+        // The loop's time is from before its wait for input, so a grace period that started at it would end early.
+        loop.refreshTime();
         handler.onClose();
         if (tlsChannel != null) {
             loop.execute(tlsChannel::finishAndReleaseAll);

@@ -1,0 +1,86 @@
+package com.wakefield.wex.fix.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.transport.ByteConnection;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Uses real sockets, because a simulated event loop never waits in the middle of an iteration. */
+@Timeout(60)
+class FixTransportTest {
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final RecordingHandler handler = new RecordingHandler();
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void shouldRefreshTheLoopsTimeBeforeItReportsADisconnection() throws IOException {
+        Socket member = connectMember();
+
+        CompletableFuture<Long> disconnectNs = CompletableFuture.supplyAsync(
+                () -> {
+                    long nowNs = loop.getClock().getMonotonicNs();
+                    CloseHelper.close(member);
+                    return nowNs;
+                },
+                CompletableFuture.delayedExecutor(50, MILLISECONDS));
+        waitUntil(() -> handler.closed);
+
+        assertThat(handler.closeNs).isGreaterThanOrEqualTo(disconnectNs.join());
+    }
+
+    /** Also gets past a socket's first two reads, which the network defers to an iteration that does not wait. */
+    private Socket connectMember() throws IOException {
+        Endpoint endpoint = loop.getNetwork()
+                .listen(
+                        new Endpoint("127.0.0.1", 0),
+                        socket -> new FixTransport(loop, socket, Optional.empty(), handler))
+                .getEndpoint();
+        Socket member = new Socket(endpoint.host(), endpoint.port());
+        member.getOutputStream().write(0);
+        waitUntil(() -> handler.readCount == 1);
+        member.getOutputStream().write(0);
+        waitUntil(() -> handler.readCount == 2);
+        return member;
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+            loop.runOnce(SECONDS.toNanos(1));
+        }
+    }
+
+    private final class RecordingHandler implements ByteConnection.Handler {
+        int readCount;
+        boolean closed;
+        long closeNs;
+
+        @Override
+        public void onInput(ByteBuffer input) {
+            readCount++;
+        }
+
+        @Override
+        public void onClose() {
+            closed = true;
+            closeNs = loop.getNowNs();
+        }
+    }
+}
