@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -22,7 +23,7 @@ final class ReportRouter {
 
     private static final class Subscription {
         private final int session;
-        private final int[] pendingReplayCounts = new int[3];
+        private final int[] pendingReplayCounts = new int[NodeCounts.REPLICAS_PER_PARTITION];
         private ReportStream[] streams = {};
 
         Subscription(int session) {
@@ -43,13 +44,18 @@ final class ReportRouter {
         List<ReplicaLink> addedSources =
                 newSources.stream().filter(source -> !sources.contains(source)).toList();
         sources = newSources;
-        for (Subscription subscription : subscriptionsBySession.values()) {
-            removedSources.forEach(source -> unsubscribe(source, subscription));
-            for (ReportStream stream : subscription.streams) {
-                addedSources.forEach(source -> subscribe(source, subscription, stream));
-            }
-            sources.forEach(source -> requestReplays(source, subscription));
+        // Hedges are frequent on a busy host, so nothing here allocates per session.
+        for (ReplicaLink source : removedSources) {
+            subscriptionsBySession.values().forEach(subscription -> unsubscribe(source, subscription));
         }
+        for (ReplicaLink source : addedSources) {
+            for (Subscription subscription : subscriptionsBySession.values()) {
+                for (ReportStream stream : subscription.streams) {
+                    subscribe(source, subscription, stream);
+                }
+            }
+        }
+        subscriptionsBySession.values().forEach(this::requestReplaysFromAllSources);
     }
 
     void addStream(ReportStream stream) {
@@ -77,8 +83,7 @@ final class ReportRouter {
 
     /** Restarts the replay of a stream whose member has resumed reading. */
     void resumeStream(ReportStream stream) {
-        Subscription subscription = subscriptionsBySession.get(stream.getSession());
-        sources.forEach(source -> requestReplays(source, subscription));
+        requestReplaysFromAllSources(subscriptionsBySession.get(stream.getSession()));
     }
 
     void onReport(ReplicaLink source, Frame frame, ReportDecoder report) {
@@ -103,7 +108,13 @@ final class ReportRouter {
         for (ReportStream stream : subscription.streams) {
             stream.onStatus(status);
         }
-        sources.forEach(currentSource -> requestReplays(currentSource, subscription));
+        requestReplaysFromAllSources(subscription);
+    }
+
+    private void requestReplaysFromAllSources(Subscription subscription) {
+        for (int index = 0; index < sources.size(); index++) {
+            requestReplays(sources.get(index), subscription);
+        }
     }
 
     private void requestReplays(ReplicaLink source, Subscription subscription) {

@@ -28,7 +28,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
 
     private final ReportListener listener;
     private final @Nullable Executor executor;
-    private final MatchingEngine engine = new MatchingEngine(new ReportRouter());
+    private final MatchingEngine engine = new MatchingEngine(new EngineListener());
     private final PipelineSlot[] slots = new PipelineSlot[SLOT_COUNT];
     private final Runnable matchTask = this::matchAcceptedEntries;
     private final ReportBatch batch = new ReportBatch();
@@ -134,7 +134,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         return slots[(int) (count % SLOT_COUNT)];
     }
 
-    private final class ReportRouter implements ReportListener {
+    private final class EngineListener implements ReportListener {
         @Override
         public void onReport(ReportDecoder report) {
             listener.onReport(report);

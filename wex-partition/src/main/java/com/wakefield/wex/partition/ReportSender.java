@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -29,7 +30,6 @@ import org.agrona.collections.IntHashSet;
  * reading, live reports are skipped, and a later status tells the gateway what to request again.
  */
 final class ReportSender {
-    private static final int REPORT_FRAME_LENGTH = Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH;
 
     /** Replays have the same limit as live reports. With a lower one, live traffic would starve them. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
@@ -103,7 +103,7 @@ final class ReportSender {
         }
         if (!skippedSessions.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
             // Draining can skip further reports, so it must not start during the iteration.
-            replica.getDrainedStateMachine();
+            replica.drainPipeline();
             skippedSessions.forEachInt(session -> sendStatus(session, false));
             skippedSessions.clear();
         }
@@ -162,6 +162,6 @@ final class ReportSender {
     }
 
     private void send(ReportDecoder report) {
-        connection.appendFrames(report.buffer(), report.offset() - Frame.HEADER_LENGTH, REPORT_FRAME_LENGTH);
+        connection.appendFrames(report.buffer(), report.offset() - Frame.HEADER_LENGTH, ReportBatch.FRAME_LENGTH);
     }
 }

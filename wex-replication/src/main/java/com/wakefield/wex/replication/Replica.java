@@ -102,9 +102,14 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return storage.getApplier().getStateMachine();
     }
 
-    /** Like {@link #getStateMachine}, but first applies the entries in its {@link EntryPipeline}, which can block. */
-    public S getDrainedStateMachine() {
+    /** Applies the entries in the state machine's {@link EntryPipeline}, which can block. */
+    public void drainPipeline() {
         storage.getApplier().drainPipeline();
+    }
+
+    /** Returns the state machine after {@link #drainPipeline}. */
+    public S getDrainedStateMachine() {
+        drainPipeline();
         return getStateMachine();
     }
 

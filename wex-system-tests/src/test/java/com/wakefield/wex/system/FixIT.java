@@ -255,11 +255,7 @@ class FixIT extends SystemTestBase {
 
     private List<JsonNode> findPrimary(String kind) {
         String roleKey = kind.equals("fix-gateway") ? "shard_role" : "role";
-        List<JsonNode> primaries = new ArrayList<>();
-        WexProcess.waitUntil(
-                "a primary",
-                () -> primaries.addAll(findNodes(hasField("kind", kind).and(hasField(roleKey, "primary")))));
-        return primaries.subList(0, 1);
+        return waitForNodes(1, hasField("kind", kind).and(hasField(roleKey, "primary")));
     }
 
     private static void waitForMoreFills(QuickFixMember member) {
