@@ -35,7 +35,7 @@ public final class RelayNode implements ManagedNode {
         this.node = node;
         this.conflator = new Conflator(loop, cluster.listings(), this::onRequestedDepthChange, FeedLimits.DEFAULTS);
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
-        this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, server::setReadiness);
+        this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         this.drain = new ClientDrain(loop);
         this.webSocketServer = new WebSocketFeedServer(loop, cluster, node.getEndpoint(Service.WEBSOCKET), conflator);
         for (List<Endpoint> parents : new FeedTopology(cluster).getParentGroups(node)) {
@@ -94,6 +94,11 @@ public final class RelayNode implements ManagedNode {
 
     private boolean hasUpstream() {
         return links.stream().allMatch(ParentLink::isReady);
+    }
+
+    private void onReadiness(Readiness readiness) {
+        server.setReadiness(readiness);
+        webSocketServer.setLocalOutage(readiness == Readiness.LOCAL_OUTAGE);
     }
 
     private void onRequestedDepthChange(int topicIndex) {

@@ -57,6 +57,7 @@ class WebSocketFeedTest {
     private static final String LOGIN =
             "{'type':'login','username':'feed-1','password':'feed-password','depth':10,'interval_ms':0}";
     private static final String SUBSCRIBE = "{'type':'subscribe','symbols':['ACME']}";
+    private static final String MOVE = "{'type':'move'}";
     private static final long TIMEOUT_NS = SECONDS.toNanos(60);
 
     @TempDir
@@ -67,7 +68,7 @@ class WebSocketFeedTest {
     @Parameter
     String scheme;
 
-    private final ClusterConfig cluster = TestClusters.createCluster(List.of(1));
+    private final ClusterConfig cluster = TestClusters.createCluster(List.of(2));
     private final Map<Endpoint, Endpoint> boundEndpoints = new HashMap<>();
     private final EventLoop loop =
             new EventLoop(new SystemPlatform(network -> new LoopbackNetwork(network, boundEndpoints)));
@@ -212,6 +213,18 @@ class WebSocketFeedTest {
         partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, true));
 
         assertThat(client.waitForMessage("'symbol_sequence':1,")).contains("'status':'halted'");
+    }
+
+    @Test
+    void shouldTellOldAndNewClientsToMoveWhenTheRelayIsCutOff() {
+        Client client = new Client(LOGIN, SUBSCRIBE);
+        client.waitForMessage("'stale':false");
+        assertThat(client.messages).doesNotContain(MOVE);
+
+        publisher.startDrain();
+
+        client.waitForMessage(MOVE);
+        new Client(LOGIN).waitForMessage(MOVE);
     }
 
     @Test

@@ -35,6 +35,10 @@ public final class FeedJson {
         return encodeMessage("heartbeat", json -> {});
     }
 
+    static byte[] encodeMove() {
+        return encodeMessage("move", json -> {});
+    }
+
     static byte[] encodeError(String message) {
         return encodeMessage("error", json -> json.writeStringField("message", message));
     }

@@ -27,6 +27,11 @@ final class FeedRequest {
         }
     }
 
+    /** Makes the JVM load the classes that parsing a request needs. */
+    static void loadParserClasses() {
+        new FeedRequest("{\"type\":\"subscribe\",\"symbols\":[\"A\"],\"min_sequences\":{\"A\":1}}").getSymbols();
+    }
+
     /** Rejects fields other than {@code type} and {@code names}, so that a misspelled option is not ignored. */
     void checkFieldNames(String... names) {
         root.fieldNames().forEachRemaining(name -> {

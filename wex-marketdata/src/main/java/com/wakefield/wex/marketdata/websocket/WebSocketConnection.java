@@ -77,7 +77,16 @@ final class WebSocketConnection implements ByteConnection.Handler {
         }
     }
 
-    static EmbeddedChannel createChannel() {
+    /** Makes the JVM load the classes that an upgrade needs, by passing one through a channel without a socket. */
+    static void loadCodecClasses() {
+        String upgradeRequest = "GET " + PATH + " HTTP/1.1\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
+                + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+        EmbeddedChannel channel = createChannel();
+        channel.writeInbound(Unpooled.copiedBuffer(upgradeRequest, UTF_8));
+        channel.finishAndReleaseAll();
+    }
+
+    private static EmbeddedChannel createChannel() {
         return new EmbeddedChannel(
                 new HttpServerCodec(),
                 new HttpObjectAggregator(0),

@@ -47,9 +47,11 @@ public final class WebSocketFeedServer {
             new UnauthenticatedConnections<>(WebSocketConnection::disconnect);
     private final byte[] loggedInMessage;
     private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
+    private final byte[] moveMessage = FeedJson.encodeMove();
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
     private final Network.Listener listener;
     private List<Account> accounts;
+    private boolean localOutage;
 
     public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.loop = loop;
@@ -63,9 +65,18 @@ public final class WebSocketFeedServer {
         this.accounts = cluster.getAccounts(AccessProtocol.FEED);
         this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
 
-        // Loads Netty's classes now, so that the first client does not pause every other subscriber.
-        WebSocketConnection.createChannel().finishAndReleaseAll();
+        // Otherwise the first client's login would pause every other subscriber.
+        WebSocketConnection.loadCodecClasses();
+        FeedRequest.loadParserClasses();
         listener = loop.getNetwork().listen(endpoint, Subscriber::new);
+    }
+
+    /** Tells every client to move to another relay when an outage of only this one starts, or when it logs in. */
+    public void setLocalOutage(boolean localOutage) {
+        if (this.localOutage != localOutage) {
+            this.localOutage = localOutage;
+            subscribers.forEach(Subscriber::sendMoveIfNeeded);
+        }
     }
 
     /** Stops listening, and passes the clients to {@code drain}. */
@@ -180,6 +191,13 @@ public final class WebSocketFeedServer {
                 setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
                 keepaliveTimer.scheduleRepeating(KEEPALIVE_INTERVAL_NS);
                 connection.sendText(loggedInMessage);
+                sendMoveIfNeeded();
+            }
+        }
+
+        private void sendMoveIfNeeded() {
+            if (localOutage && session != null) {
+                connection.sendText(moveMessage);
             }
         }
 
