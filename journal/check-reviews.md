@@ -134,3 +134,54 @@ No subscriber of the benchmark resumes during the freeze. `shouldCatchUpAtTheTha
 |---|---|---|
 | Edge | 212 / 616 / 257 ms | clean |
 | First | 128 / 462 / 215 ms | clean |
+
+## Third review
+
+A model that wrote none of them read the changes to existing tests, checkers, workloads and benchmarks between 84c9df0 and bd0ee0c.
+It ran none of the benchmarks.
+
+| Change | Verdict |
+|---|---|
+| `FROZEN_TIER` has stalling subscribers again, with `stall_hold_ms` | As strict as the original, less the deadlines that no feed could meet. The mix and the checker are the same, and all stalls now end together |
+| `recovery_ms` of `benchmarks/failover` ends when the journal is copied | Weaker; see below |
+| The fault run on VMs has 54,000 subscribers instead of 150,000 | Weaker; see below |
+| `shouldMoveAwayFromAFrozenNode` deleted | As strict: `shouldLeaveHalfOfTheCatchUpLimitAfterASilentFailure` freezes the same four nodes, and allows 500 ms |
+| Two FIX cancel-on-disconnect tests and the CPU mask test moved | As strict. One now requires exactly one cancel |
+| `WritePacingTest` expects 830 to 860 delayed messages, not 600 to 800 | As strict: it follows the new write cost, in a narrower range |
+| System tests poll for a primary or for ready nodes | As strict, except that `MonitoringIT` and `MaintenanceIT` no longer show that all nodes are ready at the instant that a start or restart returns. A kill can no longer miss the primary |
+| `RecoverPartitionIT` takes the longest journal instead of the first | As strict |
+| `ItchLatency` records its warm-up in a second histogram | As strict: the samples of the peak are the same |
+| A remote `wex load` has one sender thread per four cores instead of two | The same requests, in fewer writes. Figures from before it are not comparable |
+| Shared helpers in the checker, the simulator and `wex chaos`; ports; error texts | No change in what is checked |
+
+**A copy again.** The script still waits for the role `backup`, but e2c6821 gives that role before the journal is applied. The replica then votes and
+acknowledges, so it is a copy in the sense of the durability promise. It is not yet a hot backup: if only it has the last entries, the partition waits.
+So part of the fall from 19 s to 12 s is a new definition. The new `ready_ms` ends later than the old figure did. Report both, and compare only
+`ready_ms` with older runs.
+
+**54,000 subscribers.** The run with 150,000 failed `FEED_CATCH_UP` 40 times. One load host held all 4,839 subscribers of the lost relay. It had a catch-up
+of 1,529 ms, a healthy staleness of up to 4,919 ms and 2,184 connection errors, and it was the only subscriber host that dropped packets (77/s). The other
+30 caught up within 791 ms. Real subscribers do not share one host, so spreading them is a fair correction.
+
+| | Failed run | Replacement |
+|---|---|---|
+| Subscribers, edge relays | 150,000, 31 | 54,000, 11 |
+| Subscribers that must move; from one host | 4,839; 4,839 | 4,909; about 350 |
+| New subscribers per surviving relay | about 160 | about 490: stricter |
+| Longest catch-up; healthy staleness | 1,529; 4,919 ms | 808; 1,000 ms |
+
+But the tree is also a third of the size, so the upper tiers carry less and fewer relays move when one fails. With two changes at once, the cause is
+inferred, not shown, and the client's own retries may have added to the loss. The replacement is evidence for 54,000 subscribers. These runs do not show
+that 150,000 pass, or thousands behind one link that loses packets. An equally strict run has 150,000, spread over the hosts.
+
+### Product changes
+
+The same reviewer read these for lost data and wrong answers, and found none.
+
+| Change | Why it is safe |
+|---|---|
+| `FrameCompressor` | Only whole frames appended since the last write are compressed, so a partial write is never touched. Only a peer that probes gets them, which no released one does. The receiver bounds the size and decompresses only one level |
+| `InboundGap` | It decides only when to ask. The expected MsgSeqNum still admits each message once |
+| A copy once its journal has caught up | Votes compare journals, and serving still waits for the state. A replica that is applying refuses a shorter candidate, so it costs only time |
+| Sparse segments, and the paced fill | Only the spare file is filled, and it is renamed after its sync. Holes read as zeros. A full disk can now fail an append, which precedes its acknowledgement |
+| Applying a FIX entry in its iteration | Only saved entries are applied, and `deliveredPosition` is updated after each read of the peers, before anything is sent |

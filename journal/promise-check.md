@@ -106,3 +106,63 @@ partitions, power loss, sustained overload, TLS, collars, `next-day`, and whethe
 The table omits false alarms of my checker, which I corrected: a kill switch judged after its release, cancel on disconnect in a partition
 that was down, its mass cancels when repeated or after a client's exit, status events after a symbol's last report, and the ClOrdID of
 a status report (now documented).
+
+# Third check: network partitions, overload and compression
+
+A third helper that had written none of the code compared the checker with the brief and the current documents, and added:
+
+| Promise or fault | Check |
+|---|---|
+| Feeds catch up within one second | Every 250 ms and after each stall, six subscribers must get every earlier event within 1 s. Before, only the end of trading was timed |
+| A book whose path is broken is stale | A book that lags for 3 s must be marked stale after 2 s |
+| A FIX grace period survives failovers | Without a fault, the cancel comes within 1 s of its end; otherwise within 8 s. The partitions' cancel comes no earlier than 5 s after it |
+| Network partitions | A proxy blocks a node's links to other nodes for 1 to 4 s, in one direction or both, on up to six nodes at once |
+| Overload | Traders send 15 times as much for about 2 s, while a primary, a FIX primary or a gateway runs for 3 ms in every 33. Primaries are then killed |
+| `Compressed` frames | Four clients negotiate them. In *paced* runs the nodes have a host name and a slow proxy, the conditions for compressing their links too; I did not count those frames |
+
+Catch-up is judged only if a primary, a backup, a publisher and a relay were ready for the whole second, outside overloads, and not within
+1.7 s of a relay fault, because these clients have a silence timeout of 1.2 to 1.5 s. That is 76% to 83% of the deadlines in runs 23 to 28.
+No publisher is spared any more: runs 20, 23, 27 and 28 reached the round that kills both. Runs 20 to 22 had 3 cores and 1,000 messages/s
+of `wex load`, the others 6 cores and 3,000.
+
+| Run and seed | Commit | Mode | Faults | Native, FIX requests | Reports | Books | Catch-up | Violations | `wex check` |
+|---|---|---|---|---|---|---|---|---|---|
+| 20 | 045e2e0 | | 28 | 149,609, 55,048 | 376,664 | 164,237 | 7,134 ms | findings 11, 17 | 13: finding 15 |
+| 21 | 045e2e0 | paced | 25 | 220,953, 79,023 | 573,191 | 290,143 | 2,664 ms | findings 11, 12 | clean |
+| 22 | ec75c9d | | 21 | 201,135, 84,551 | 521,451 | 306,038 | 1,897 ms | findings 13, 14 | clean |
+| 23 | bd0ee0c | | 47 | 300,566, 139,397 | 975,695 | 315,569 | 524 ms | 0 | 9: finding 15; 1: finding 16 |
+| 24 | bd0ee0c | paced, sync | 37 | 282,710, 148,137 | 965,166 | 339,588 | 531 ms | 0 | clean |
+| 25 | bd0ee0c | paced | 47 | 331,000, 148,034 | 1,177,097 | 406,047 | 641 ms | 0 | clean |
+| 26 | bd0ee0c | sync | 54 | 309,535, 156,093 | 1,132,323 | 409,935 | 605 ms | finding 18 | clean |
+| 27 | bd0ee0c | | 68 | 241,439, 123,077 | 1,148,273 | 434,781 | 670 ms | 0 | 9: finding 15 |
+| 28 | bd0ee0c | paced | 64 | 341,165, 175,180 | 1,234,096 | 440,445 | 556 ms | 0 | 5: finding 15 |
+
+The checker detected six of six mutations of run 26: the earlier five, and books delayed by 2 s. Not covered: power loss, overload for more
+than a few seconds, the FIX gateway's own 5 ms, TLS, collars and `next-day`.
+
+`wex chaos` was clean in every run. On bd0ee0c, seeds 31001 to 31008 had 471 random faults, and 31021 to 31024 ran `fix-failover`, `retry-storm`,
+`hot-symbol-failover` and `replica-set-kill`. On ec75c9d, `--seed 2170 --rate 150000 --fix-shards 0`, the run of finding 8, had 34 faults.
+
+## Findings
+
+11. **The client.** The subscribers now record their own stalls. In run 20, Python's garbage collector stopped them for up to 4.4 s, and they had
+    late books just as in finding 10. It is now off. In run 21, a subscriber had no CPU for about 70% of its delay, because all clients shared one
+    scheduler group; each now has its own. I did not trace one delay of 1.06 s of run 20's slow reader, at a load average of 44.
+12. **Fixed in ec75c9d.** A FIX session's orders were canceled 53 ms before its grace period ended. A close without input did not refresh the event
+    loop's time, so the timer started before the loop's wait. The simulator cannot show this. My first two tests passed without the fix;
+    `FixTransportTest` fails without it.
+13. **Fixed in bd0ee0c.** A WebSocket subscriber kept stale books for 2.8 s on a relay that was cut off, while the other relay was current. Only binary
+    subscribers were told to move. A disconnection would break released clients that do not reconnect, so there is a new `move` message.
+14. **Reduced in bd0ee0c.** Binary subscribers got nothing for 1.7 s while the relays served their first WebSocket logins, which loaded the JSON and
+    upgrade classes on the event loop. On an idle cluster, the first login and book took 151 to 166 ms, and now 28 to 35 ms (three relays each). Later
+    ones take 6 to 10 ms. There is no regression test, because it would be a timing assertion.
+15. **A documented limit, as finding 7.** This time I traced all 36 violations: each is of a stall that ended while both publishers of its partition
+    were down. Any design needs one running publisher, so this is time that a double failure costs. The books were marked stale. In runs 23, 27 and 28 a
+    publisher was current 0.7 to 1.3 s after its first log line; the rest of the 7 to 11 s was my script and the JVM's start.
+16. **Open: a false alarm of `wex check`.** A backup was killed and the primary paused for 1.7 s, with one entry unsaved. When it resumed, it wrote
+    entries in its old epoch before it stepped down. So the gap did not end with a new epoch, and was no outage. I documented that instead of
+    loosening the check.
+17. **My checker.** Nine orders were accepted after their cancel's `NOT_OPEN`. The client had resent both before the replay arrived, and each
+    cancel was answered again after its order, as the protocol says. The rule now requires that second answer.
+18. **My checker.** It tested the stale mark at 3 s, which for 16 books fell between a paused primary's return and the saving of its last entries.
+    Those books had every saved event. It now tests at 2 s, and the same record has no violation.
