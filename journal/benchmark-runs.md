@@ -197,3 +197,26 @@ time usually fell within two minutes of load, which favors whatever runs last, t
 - The failover, overload and matcher rows of `docs/performance.md` are the only runs of those on this code. They came from a script
   with the steps of the `benchmarks/` commands that defers the checks to the end.
 - Simulator: of seeds 1-20,000, seed 12813 failed on a fault of the monitor (`check-reviews.md`). Seeds 1-25,000 pass on 0cd8c3b.
+
+## The final commit
+
+30 s surges at 1.5M/s with 2,500 subscribers, in ms. The baseline (unchecked) alternated with 8ddf13e (clean), on a contended host.
+
+| Commit | p50 | p99 | Busy | The floor's p99 | vCPU wait, s |
+|---|---|---|---|---|---|
+| `baseline` | 2,726, 4,833, 4,313 | infinite | 36%, 33%, 34% | | 72, 99, 84 |
+| 8ddf13e | 2.16, 4.16, 1.53 | infinite, infinite, 4.00 | 1.2%, 6.1%, 0.002% | 1.85, 7.46, 1.54 | 112, 211, 45 |
+
+To rule out a regression, 84c9df0 then alternated with bd0ee0c in unchecked 16 s surges on another host. Only the first pair was contended.
+
+| Commit | p50 | p99 | Busy | Feed staleness p99 |
+|---|---|---|---|---|
+| 84c9df0 | 1.95, 1.37, 1.16 | 12.4, 2.62, 2.50 | 37,343, 0, 0 | 326, 128, 131 |
+| bd0ee0c | 1.47, 0.98, 1.32 | 3.46, 2.03, 2.81 | 223,518 (before the peak), 0, 0 | 114, 113, 113 |
+
+The one-machine figures of docs/performance.md are from a third host and bd0ee0c, mostly by a script with the steps of the `benchmarks/`
+commands that defers the checks. Two runs came first, planned as warm-up: a 15 s surge with 1.3% busy replies, and the sync mode run.
+The host was contended again during the feed runs. The ITCH run there had a p50 of 6.9 ms, a p99 of 65 ms and over 1% busy orders.
+
+Not remeasured: the 50,000 subscribers on one machine, the hot symbol, the day-long matcher run, p99.9 per input, the sustained peak,
+and the FIX rows other than the first. One partition with four sessions at 2.0M/s had a p99 of 5.3 ms, against 0.71 ms earlier.

@@ -88,3 +88,25 @@ The fault run failed the check with 40 `FEED_CATCH_UP` violations, and I neither
 the checker named belonged to the lost edge relay and were stalled when it failed. They resumed at about the time that the tier 2
 relay failed. A subscriber waits 400 ms after it resumes before it takes its relay for silent, and I believe that their next relay
 then had no upstream. That was wrong; [feed-failover.md](feed-failover.md) has the cause and the fix.
+
+## The second sitting
+
+After the changes in [write-pacing.md](write-pacing.md), 4 partitions hold what needed 8: their p99 at 1.5M/s fell from 63 to 27-37 ms.
+docs/performance.md has the scaling sweep (457f1fe), the 250,000 and 150,000 subscriber runs (045e2e0) and the 54,000 runs (b8d2de3).
+The last are at 3.2, 4.3 and 3.6 times the floor's p99. A load host lost about one core in all three.
+
+| 250,000 subscribers on 35 relays | Order p50 / p99 | Busy | `FEED_CATCH_UP` violations | Packets/s dropped by the two failing subscriber hosts |
+|---|---|---|---|---|
+| Run 1 | 11.7 / 31 | 0.06% | 170 | 969, 2,016 |
+| Run 2 | 12.0 / 108 | 0.90% | 5,321 | 1,281, 141 |
+| Run 3 | 11.3 / 27 | 0.02% | 34,601 | 1,574, 898 |
+
+The floor's p99 was 15.4 ms before them and 9.0 after. At 7,143 subscribers a relay and its subscriber host carry 40,000 packets/s each
+way, with the tunnel at 70% of a core. A little steal then causes loss, loss looks like silence, and reconnections add packets. The
+other 33 hosts caught up within 860 ms. The one earlier run of this size was clean. **I do not know whether that was luck, or whether the
+faster feed failover since then makes this worse.** The recommended 51 relays were not run, for lack of VM time.
+
+The fault run with 150,000 subscribers failed again, with 40 violations on the one host that held the lost relay's subscribers. That
+host dropped packets while they reconnected. [check-reviews.md](check-reviews.md) compares it with the clean run of 54,000.
+
+Still not built: a handover from a slow primary. Next for the feeds: back off from reconnecting when a whole process sees loss at once.

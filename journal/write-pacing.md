@@ -54,3 +54,30 @@ links between nodes. It lowered that rate but not the latency, and I removed it 
 | 160 µs | 19.8 / 77 | 41 | 10,200 |
 
 On a cluster of adequate size, pacing gains 0.3 to 1.8 ms at the median and nothing measurable in the tail.
+
+## Second pass: compression, and a cost for each class of link
+
+Four partitions, 8 gateways and 8 load hosts, unless stated; single unchecked runs of 10-20 s.
+
+First the floor under load, at 750,000/s with 400 µs between writes: 9.3 / 18 with 32-byte messages, and 10.1 / 21 with 96. So packets
+matter far more than bytes, and the network alone doubles the unloaded floor.
+
+**My monitoring caused the worst second.** Every run had a spike 3 s in, when my script first read `/latency` and `/proc` on every
+machine. The later runs read them only before and after the load. Earlier sittings also read `/latency` during the load.
+
+| Change | Load | Without | With | Kept |
+|---|---|---|---|---|
+| LZ4 on paced writes | 600 sessions, 1.2M/s and 1.5M/s | 10.1 / 36 and 13.0 / 42 | 10.4 / 46 and 13.5 / 66: no gain | |
+| The same | 2 sessions, 600,000/s and 300,000/s | 76 / 816; 154 MB/s into one gateway | **6.7 / 17**; 36 MB/s | yes |
+| Up to 6 ms of jitter in the window (different VMs) | 1.5M/s | 0.03-0.19% busy | 0.002-0.08% | yes |
+| One load thread, and so one packet budget, per host | 1.5M/s | 12.7 / 34, 12.5 / 37 | 11.9 / 30 | yes |
+| 40 µs per write, and separate rounds for links | 1.5M/s | 11.9 / 30; best hosts 19-23 | 11.6 / 29, 12.2 / 31; best hosts 15-19 | yes |
+| 70 µs per session write | 1.5M/s | | 14.8 / 31, 14.2 / 29 | no |
+| 110 µs per link write, and hedges after 6 ms instead of 2 (not timed apart) | 16 partitions, 4.8M/s | p50 19.4; median host's p99 43; 1.6% busy | 16.9; 33; 0.6% | yes |
+| No spinning; `reply_policy=primary` | 1.2M/s | 10.4 / 46 | 12.2 / 37; 12.5 / 40 | no |
+
+The run with 70 µs that gave 14.8 / 31 had one election. In both 16-partition runs, the session with 690,000/s saturated its gateway's
+thread. Sixteen gateways for 16 partitions gave 18 / 55 at 3M/s.
+
+I chose LZ4 over our delta codec because it needs no knowledge of the frames, so it also covers replication. On loopback, CUBIC or Reno
+instead of BBR did not change the cost of a write in a C microbenchmark.
