@@ -61,3 +61,16 @@ was copying the journal at 300 MB/s wrote 332 MB of zeros in its run, against 1,
 - Nice 19 for the snapshot and compression threads, without pinning: p99 9.7 and 14.1 ms against 8.5 and 13.1 ms.
 - Recycling segments in a surge needs compression, which costs more disk traffic than the zeros.
 - ext4 with a journal, and XFS, were not measured.
+
+## A quarter was too early
+
+One partition at 2.0M/s uses a quarter of a segment in 130 ms, so the fill was probably cut short on an idle disk. With four sessions on 32
+idle cores, p99 in ms; the first two rows alternated, and then the last three:
+
+| Fill | Runs |
+|---|---|
+| All at once (the old code) | 1.72, 0.99, 0.91 |
+| Until a quarter | 3.26, 1.91, 2.81 |
+| **Until three quarters** | 0.65, 0.75 |
+| The same, synced every 4 MiB | 0.94, 6.28 |
+| The same, and no thread at nice 19 | 3.80, 0.57 |

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * any other position, or else fills a new file with zeros.
  *
  * <p>The zeros double the journal's writes, so they get only the bandwidth that the disk can spare: what is not filled
- * after a quarter of the current segment stays sparse. See journal/disk-writes.md.
+ * after three quarters of the current segment stays sparse. See journal/disk-writes.md.
  */
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
@@ -56,7 +56,7 @@ final class SegmentPreallocator {
         endPosition = newEndPosition;
         if (endPosition >= nextCheckPosition) {
             nextCheckPosition = Long.MAX_VALUE;
-            fillDeadlinePosition = endPosition + segmentLength / 4;
+            fillDeadlinePosition = endPosition + segmentLength / 4 * 3L;
             fillOverdue = false;
             worker.execute(() -> evictSegmentsBefore(directory.getSegmentPosition(newEndPosition)));
             worker.execute(() -> writeSpareFile(ZEROS_PER_SYNC), this::onSpareFileWritten);
