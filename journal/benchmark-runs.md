@@ -220,3 +220,11 @@ The host was contended again during the feed runs. The ITCH run there had a p50 
 
 Not remeasured: the 50,000 subscribers on one machine, the hot symbol, the day-long matcher run, p99.9 per input, the sustained peak,
 and the FIX rows other than the first. One partition with four sessions at 2.0M/s had a p99 of 5.3 ms, against 0.71 ms earlier.
+
+That was a [regression](disk-writes.md#a-quarter-was-too-early), so this row and the surge ran again on 5eea7e0, on a fourth host, after a
+20 s warm-up surge with a p99 of 9.7 ms. The docs have those runs. All six surges checked clean.
+
+| Commit | p99 | Worst second | Busy | The floor's p99 |
+|---|---|---|---|---|
+| bd0ee0c | 2.44, 3.37, 2.81 | 2.89, 10.6, 4.79 | 0, 9,419, 0 | 1.46, 1.34, 1.57 |
+| 5eea7e0 | 5.18, 2.66, 2.19 | 11.4, 3.60, 2.55 | 8,809, 0, 0 | 1.35, 1.25, 1.15 |

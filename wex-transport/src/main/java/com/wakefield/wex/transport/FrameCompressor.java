@@ -10,8 +10,8 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Packs runs of frames into {@code Compressed} frames, for all connections of one event loop. A virtual network costs
- * more CPU time per byte than LZ4 does. See journal/write-pacing.md.
+ * Packs runs of frames into {@code Compressed} frames, for all connections of one event loop. One fast session can
+ * otherwise saturate a virtual network. See journal/write-pacing.md.
  */
 final class FrameCompressor {
     /** Shorter runs have too little repetition, and their cost is that of the packet. */
