@@ -48,7 +48,6 @@ public final class Connection {
     private boolean flushScheduled;
     private boolean prioritized;
     private boolean startsProbes;
-    private boolean paced;
     private boolean readEnabled = true;
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
@@ -138,7 +137,7 @@ public final class Connection {
 
     /** Like {@link #flush}, but leaves the output of a paced connection for the next round. */
     public void flushUnlessPaced() {
-        if (!paced) {
+        if (!isPaced()) {
             flush();
         }
     }
@@ -228,7 +227,7 @@ public final class Connection {
             handler.onFrame(this, frame);
         } else if (state == State.OPEN && options.pacing() != Pacing.NONE) {
             probe.onHeartbeat(frame, loop.getNowNs());
-            paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
+            boolean paced = probe.getRoundTripNs() >= WritePacer.MIN_PACED_ROUND_TRIP_NS;
             compressor = paced ? loop.getCompressor() : null;
         }
     }
@@ -249,10 +248,15 @@ public final class Connection {
             output.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            loop.scheduleFlush(this, paced, prioritized);
+            loop.scheduleFlush(this, isPaced(), prioritized);
         }
         bytesSinceLastWrite += length;
         return output.claim(length);
+    }
+
+    /** A connection has a compressor exactly while it is paced. */
+    private boolean isPaced() {
+        return compressor != null;
     }
 
     private void writeOutput() {

@@ -16,7 +16,7 @@ final class InboundGap {
     private long requestedEndSeqNum;
     private long resendDeadlineNs;
 
-    /** Forgets the gap, because the sequence numbers have been reset. */
+    /** Discards the gap after a Logon that is in sequence or resets the sequence numbers. */
     void clear() {
         highestDroppedSeqNum = 0;
         requestedEndSeqNum = 0;
