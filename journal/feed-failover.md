@@ -57,6 +57,31 @@ catch-up was 942 ms with only the first two changes, and 562 ms with those of [f
 Not built: a shorter timeout for the whole attempt, because an overloaded relay would never finish a handshake; and parallel attempts,
 which need a socket each. So a next relay that is frozen, whose kernel still connects, costs 1.2 s.
 
+## The faster failover caused a congestion collapse
+
+Three runs with 250,000 subscribers failed after the changes above ([large-clusters.md](large-clusters.md)). To reproduce that on one
+machine, I ran 7,000 subscribers at 250 ms in a network namespace, and dropped their packets with nftables.
+
+Random loss of 1% or 3% was harmless: 45 to 270 connections a second at the peak, and a clean check. A limit on the packet rate was not.
+At that interval one retransmission is a silence of 450 ms, and a reconnection takes about 18 packets, so each drop can cause more drops.
+The subscribers need 83,000 packets/s. One run per cell; the rates are those of the peak's last seconds.
+
+| First attempt after a silence of | 90,000 packets/s, after an outage of 0.1 s | 78,000 packets/s |
+|---|---|---|
+| 400 ms | **Never recovered**: 48,000 drops and 7,000 connections a second, 28,560 violations | 51,000 drops, 8,000 connections |
+| 750 ms, as released | Recovered in a second | 27,000, 1,800 |
+| Never | The same | 9,000, none |
+| 700 ms if the interval is over 100 ms or the silence is repeated, otherwise 400 | The same | 31,000, 2,600, and rising |
+| **The same, doubling the extra wait while the relay keeps resuming** | The same | 24,000, 1,300 |
+
+So the 400 ms were a regression. Books still become stale at 400 ms, and a subscriber that resumes reading still leaves after 133 ms.
+At 100 ms, 3,500 subscribers recovered from an outage of 0.3 s with either version. Their staleness p99 was 1.4 and 1.1 s before, 2.6 s
+without the doubling and 1.1 s with it. Three clusters shared the machine in all these runs. With 110,000 packets/s and an outage of 0.3 s,
+the version without the doubling had 5 violations that I did not trace, and the other four none.
+
+The cost: a subscriber at 250 ms leaves a silent relay after up to 750 ms again. Below the demand no variant keeps the promise, and after an
+outage of a second recovery takes 6 s. The 250,000 subscribers were not run again, so that this was their only problem is an inference.
+
 ## Not fixed
 
 **All publishers of a partition restart.** They must replay from their checkpoint, and can start only when a replica serves. A local

@@ -109,6 +109,12 @@ executed 76,000 and 116,000, at a p50 of 17 and 59 ms. With the limit it execute
 iterations took 5 ms, and 94% of the orders that it saved had expired, whichever session sent them. Not storing refused orders changed
 no total by itself. Also refusing the largest senders early left 47% expired, in one run, and the same total.
 
+On 32 cores, two pinned shards with 100 sessions each executed 68,000, 58,000 and 24,000 messages/s of 150,000, 220,000 and 320,000 offered
+(one unchecked run each). In the last, an iteration's p99 was 9 ms, and half of a primary's time was in the kernel. Each active session costs
+four socket calls per iteration, and a refusal saves at most the two of its native link. So refusing orders does not shorten an iteration to the
+limit, and nearly all expire. Without the limit, ever longer iterations amortized those calls. One native connection per shard would halve
+them; it is not built.
+
 ## QuickFIX/J and a node without a primary
 
 QuickFIX/J 2.3.1 resets its host index after every successful connect. A node that was cut off from its peers accepted and then closed,

@@ -37,6 +37,7 @@ public final class FeedClient implements AutoCloseable {
 
     private final Conflation conflation;
     private final FeedListener listener;
+    private final RetransmissionAllowance retransmissionAllowance;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
     private final BookUpdateDecoder updateDecoder = new BookUpdateDecoder();
@@ -64,6 +65,7 @@ public final class FeedClient implements AutoCloseable {
     public FeedClient(EventLoop loop, FeedOptions options, FeedListener listener) {
         this.conflation = options.conflation();
         this.listener = listener;
+        this.retransmissionAllowance = new RetransmissionAllowance(conflation, options.failover());
         this.resumeTimer = loop.createTimer(this::requestStaleBooks);
         this.connector = new FeedConnector(
                 loop,
@@ -228,7 +230,13 @@ public final class FeedClient implements AutoCloseable {
         }
 
         @Override
+        public long onSilence(long nowNs) {
+            return retransmissionAllowance.onSilence(nowNs);
+        }
+
+        @Override
         public void onResume() {
+            retransmissionAllowance.onResume();
             resumeTimer.schedule(RESUME_DELAY_NS);
         }
 

@@ -52,6 +52,11 @@ public final class FeedConnector implements AutoCloseable {
         /** The connection has closed, has gone silent, or has been replaced because it was not ready. */
         default void onInterrupt() {}
 
+        /** The connection has gone silent. Returns how long it may take to resume before another server is tried. */
+        default long onSilence(long nowNs) {
+            return 0;
+        }
+
         /** The silent connection has input again. */
         default void onResume() {}
 
@@ -208,6 +213,8 @@ public final class FeedConnector implements AutoCloseable {
         if (silent != active.silent) {
             active.silent = silent;
             if (silent) {
+                long nowNs = loop.getNowNs();
+                active.resumeDeadlineNs = active.awaitsPong ? nowNs : nowNs + handler.onSilence(nowNs);
                 handler.onInterrupt();
             } else {
                 handler.onResume();
@@ -225,17 +232,20 @@ public final class FeedConnector implements AutoCloseable {
         if (ready) {
             stopAttempts();
         } else if (candidate == null) {
-            attemptTimer.schedule(loop.getRandom().nextLong(getMaxAttemptDelayNs()));
+            attemptTimer.schedule(drawAttemptDelayNs());
         }
         if (ready != wasReady) {
             handler.onReadyChange(ready);
         }
     }
 
-    private long getMaxAttemptDelayNs() {
-        boolean shouldMove = active == null || active.silent || active.hasLocalOutage;
-        return Math.min(
-                failover.probeIntervalNs(), shouldMove ? schedule.getMaxDelayNs(active == null) : Long.MAX_VALUE);
+    private long drawAttemptDelayNs() {
+        long maxJitterNs = failover.probeIntervalNs();
+        if (active == null || active.silent || active.hasLocalOutage) {
+            maxJitterNs = Math.min(maxJitterNs, schedule.getMaxDelayNs(active == null));
+        }
+        long minDelayNs = active != null && active.silent ? Math.max(0, active.resumeDeadlineNs - loop.getNowNs()) : 0;
+        return minDelayNs + loop.getRandom().nextLong(maxJitterNs);
     }
 
     /** One connection: first the candidate, then possibly the active one. */
@@ -248,6 +258,7 @@ public final class FeedConnector implements AutoCloseable {
         private boolean hasLocalOutage;
         private boolean silent;
         private boolean awaitsPong;
+        private long resumeDeadlineNs;
 
         Link(Endpoint server) {
             this.server = server;

@@ -1,0 +1,43 @@
+package com.wakefield.wex.client.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Delays a subscriber's failover when packet loss is the likely cause of a silence. A reconnection takes about 18
+ * packets, so reconnecting after each lost one keeps a congested network congested. See journal/feed-failover.md.
+ */
+final class RetransmissionAllowance {
+    /** Linux's minimum retransmission timeout of 200 ms, plus round trips. */
+    private static final long RETRANSMISSION_DELAY_NS = MILLISECONDS.toNanos(300);
+
+    private static final int MAX_DOUBLING_COUNT = 3;
+
+    /** Another silence within this time indicates a lossy network. */
+    private static final long LOSS_WINDOW_NS = SECONDS.toNanos(10);
+
+    private final boolean singleLossCausesSilence;
+    private long lossWindowEndNs = Long.MIN_VALUE;
+    private int resumeCount;
+
+    RetransmissionAllowance(Conflation conflation, FailoverOptions failover) {
+        singleLossCausesSilence =
+                MILLISECONDS.toNanos(conflation.intervalMs()) + RETRANSMISSION_DELAY_NS > failover.silenceTimeoutNs();
+    }
+
+    /** Records a silence, and returns the delay before the first connection attempt. */
+    long onSilence(long nowNs) {
+        boolean isRepeated = nowNs < lossWindowEndNs;
+        lossWindowEndNs = nowNs + LOSS_WINDOW_NS;
+        if (!isRepeated) {
+            resumeCount = 0;
+            return singleLossCausesSilence ? RETRANSMISSION_DELAY_NS : 0;
+        }
+        return RETRANSMISSION_DELAY_NS << Math.min(MAX_DOUBLING_COUNT, Math.max(0, resumeCount - 1));
+    }
+
+    /** Records that the silent server had not failed. From the second time, each doubles the delay. */
+    void onResume() {
+        resumeCount++;
+    }
+}

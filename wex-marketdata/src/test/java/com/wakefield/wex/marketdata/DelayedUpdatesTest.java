@@ -1,0 +1,90 @@
+package com.wakefield.wex.marketdata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Endpoint;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Whether a subscriber moves when its updates are delayed. A paused relay stands for TCP's retransmission delay. */
+class DelayedUpdatesTest {
+    private final SimulatedFeed feed = new SimulatedFeed(1, 2);
+    private VerifyingSubscriber subscriber;
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    @Test
+    void shouldMarkBooksStaleButStayAfterOneRetransmissionAtALongInterval() {
+        subscriber = feed.subscribeToAll(0, 1, 250);
+
+        assertThat(movesAfterSilence(500)).isFalse();
+        assertThat(subscriber.staleCount).isPositive();
+    }
+
+    @Test
+    void shouldCatchUpWithinTheLimitAfterASilentFailureAtALongInterval() {
+        subscriber = feed.subscribeToAll(0, 1, 250);
+
+        pauseRelayAfterAnUpdate();
+        feed.tradeFor(100);
+        feed.runFor(700);
+
+        assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
+    void shouldStayAtTheSecondSilenceInARow() {
+        subscriber = feed.subscribeToAll(0, 1, 100);
+
+        assertThat(movesAfterSilence(600)).isTrue();
+        assertThat(movesAfterSilence(600)).isFalse();
+    }
+
+    @Test
+    void shouldWaitLongerWhileTheRelayKeepsResuming() {
+        subscriber = feed.subscribeToAll(0, 1, 250);
+        movesAfterSilence(500);
+        movesAfterSilence(500);
+
+        assertThat(movesAfterSilence(900)).isFalse();
+
+        feed.runFor(10_000);
+        assertThat(movesAfterSilence(900)).isTrue();
+    }
+
+    @Test
+    void shouldNotWaitLongerAfterRepeatedFailures() {
+        subscriber = feed.subscribeToAll(0, 1, 100);
+
+        for (int failureCount = 0; failureCount < 5; failureCount++) {
+            assertThat(movesAfterSilence(800)).isTrue();
+        }
+    }
+
+    private boolean movesAfterSilence(int durationMs) {
+        Endpoint server = subscriber.client.findServer();
+        SimulatedProcess relay = pauseRelayAfterAnUpdate();
+        feed.tradeFor(durationMs);
+        relay.resume();
+        feed.tradeFor(1_000);
+        feed.waitUntil(subscriber::isCurrent);
+        return !server.equals(subscriber.client.findServer());
+    }
+
+    private SimulatedProcess pauseRelayAfterAnUpdate() {
+        int updateCount = subscriber.updateCount;
+        while (subscriber.updateCount == updateCount) {
+            feed.tradeFor(1);
+        }
+        boolean isOnFirstRelay =
+                feed.getConfig("relay-1-0").getEndpoint(Service.FEED).equals(subscriber.client.findServer());
+        SimulatedProcess relay = feed.getProcess(isOnFirstRelay ? "relay-1-0" : "relay-1-1");
+        relay.pause();
+        return relay;
+    }
+}
