@@ -49,7 +49,11 @@ final class Applier<S extends StateMachine> {
 
     /** Returns whether nearly all entries up to {@code endPosition} are applied. */
     boolean isCurrent(long endPosition) {
-        return endPosition - position <= MAX_CURRENT_LAG_BYTES;
+        return isCurrent(position, endPosition);
+    }
+
+    static boolean isCurrent(long appliedPosition, long endPosition) {
+        return endPosition - appliedPosition <= MAX_CURRENT_LAG_BYTES;
     }
 
     /** Returns the epoch of the last applied entry. */

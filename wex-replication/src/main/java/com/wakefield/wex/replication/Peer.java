@@ -96,7 +96,8 @@ final class Peer {
     /** Returns whether the peer had applied nearly all of its journal at its last status. */
     boolean hasCurrentState() {
         return status != null
-                && status.journalEnd().position() - status.appliedPosition() <= Applier.MAX_CURRENT_LAG_BYTES;
+                && Applier.isCurrent(
+                        status.appliedPosition(), status.journalEnd().position());
     }
 
     long getRemoteSentNs() {
