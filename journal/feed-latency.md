@@ -104,7 +104,8 @@ relay and 20 s. Each pair of rows ran alternately. Times are in ms.
 | `SCHED_IDLE` for nearly all threads but the loops | 1,250 | 113, 115 | 3.3, 3.5 |
 
 I chose nice 19 for the threads that no request waits for, as an idle-class thread could be starved while it holds a lock. The
-acknowledgements' p99 did not rise: 0.9 to 1.9 ms without it, and 0.6 to 0.8 with it.
+acknowledgements' p99 did not rise: 0.9 to 1.9 ms without it, and 0.6 to 0.8 with it. Nice 19 was starved in the same way, and
+[is gone again](order-path-latency.md#priority-inversion).
 
 The benchmark's ITCH readers also added delay. In one run they reported a maximum of 162 ms, while the publisher's own was under 25 ms.
 They first recorded a value when the peak began, so I infer a recompilation. They now record from the start, in all rows above. The two

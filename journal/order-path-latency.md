@@ -68,6 +68,47 @@ Notes on the surprises:
   a young collection of 26 ms in the load generator, whose subscribers allocated an `Instant` per book, and one of 8-12 ms in each
   replica. The wall clock no longer allocates, and both young generations are larger.
 
+## Priority inversion
+
+Some surges had an event loop iteration of 50 to 175 ms, and once an election, even without steal time. The safepoint log had nothing during
+the load. `perf` call stacks of `sched_switch` caught three waits of 25 to 43 ms, all in `CompileBroker::compile_method_base`: a loop that
+requests a compilation takes the lock of the compile queue, and the compiler threads ran at [nice 19](feed-latency.md) on busy CPUs.
+
+Five alternating pairs of unchecked 12 s surges, in ms:
+
+| Compiler and log maintenance threads | Longest iteration of a replica or gateway | p99 | Busy replies | Feed staleness p99 |
+|---|---|---|---|---|
+| Nice 19 | 53, 23, 11, 36, 106 | 3.9, 2.9, 3.6, 2.2, 9.1 | 0, 0, 0, 0, 12,862 | 123, 115, 116, 113, 136 |
+| **Normal priority** | 19, 10, 29, 20, 37 | 6.7, 3.3, 2.8, 3.3, 6.7 | 2,434, 0, 2,221, 3,048, 4,014 | 152, 128, 119, 139, 131 |
+
+Normal priority costs the feeds about 13 ms, does not improve p99, and had small bursts of busy replies in more runs. I chose it because a
+pause over 45 ms deposes a primary, and feeds must not slow the matcher. Nice 5, and nice 19 for the preallocator alone, kept iterations
+under 35 ms in four runs each, but the host was too contended to show any gain for the feeds.
+
+## A ninth gateway, and the order of socket calls
+
+With 8 gateways the floor itself has a p99 of 1.8 to 2.0 ms, against 1.1 to 1.4 with 11, and 87% of a gateway's samples are in the kernel.
+Nine alternating pairs of unchecked 20 s surges, and two of 16 s, all still with nice 19:
+
+| Gateways | p99, ms | Median feed staleness p99, ms |
+|---|---|---|
+| **8** | 2.5, 2.6, 1.9, 2.0, 5.3, 7.9, 7.0, 3.2, 5.8, 3.1, 1.6 | 116 |
+| 9 | 1.9, 1.8, 1.3, 2.4, 2.5, 3.0, 2.7, infinite, 6.0, 2.1, 2.0 | 126 |
+
+Nine are usually faster, but leave three idle CPUs instead of five. In eight more runs with nine on a contended host, six had over 1% busy
+replies; there were no runs with eight beside those. The default stays 8.
+
+Three changes to the event loop were switched every 33 ms within one run, so that they shared its noise. None gained, and none is kept.
+
+| Change, each with those above it | p50, µs | p90 |
+|---|---|---|
+| None | 847 | 1,433 |
+| A gateway reads its report links again before it writes | 835 | 1,311 |
+| It writes to the primaries before that | 853 | 1,391 |
+| Sockets with more pending bytes are written first | 871 | 1,474 |
+
+Polling for 20 ms instead of 500 µs before blocking gave a p99 of 2.5, 1.6 and 2.6 ms, against 1.8, 1.3 and 2.4.
+
 ## Not tried
 
 - Native epoll or io_uring. Entering the kernel and the JDK's layers are under 10% of a gateway's profile. The rest is the TCP

@@ -76,22 +76,6 @@ public final class CpuAffinity implements AutoCloseable {
         claimCpu(sharedCpus).ifPresent(CpuAffinity::setThreadCpus);
     }
 
-    /**
-     * Makes this process's {@link BackgroundThreads} yield to the event loops that are pinned to shared CPUs. Call it
-     * after the warm-up, because an unprivileged process cannot undo it.
-     */
-    public void deprioritizeBackgroundThreads() {
-        if (!dedicatedCpus.isEmpty()) {
-            try {
-                List<String> command = new ArrayList<>(List.of("renice", "19", "-p"));
-                command.addAll(BackgroundThreads.findThreadIds(Path.of("/proc/self/task")));
-                runCommand(command);
-            } catch (IOException e) {
-                LOG.warn("cannot lower the priority of background threads: {}", e.getMessage());
-            }
-        }
-    }
-
     /** Gives every thread of this process all of its original CPUs again. */
     void restoreProcess() {
         moveProcess(allCpus);
@@ -200,14 +184,12 @@ public final class CpuAffinity implements AutoCloseable {
     private static void runTaskset(String flags, List<Integer> cpus, String procLink) throws IOException {
         String taskId = Files.readSymbolicLink(Path.of(procLink)).getFileName().toString();
         String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-        runCommand(List.of("taskset", flags, cpuList, taskId));
-    }
-
-    private static void runCommand(List<String> command) throws IOException {
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder("taskset", flags, cpuList, taskId)
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
-            throw new IOException(output.lines().reduce(command.get(0) + " failed", (first, last) -> last));
+            throw new IOException(output.lines().reduce("taskset failed", (first, last) -> last));
         }
     }
 }

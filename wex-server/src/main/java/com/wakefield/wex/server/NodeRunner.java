@@ -159,7 +159,6 @@ final class NodeRunner {
 
     private CpuAffinity pinThreads(@Nullable Executor matcherExecutor) {
         CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
-        affinity.deprioritizeBackgroundThreads();
         if (spinNs > 0) {
             affinity.pinCurrentThread();
         } else if (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY) {

@@ -68,7 +68,6 @@ public final class SubscriberLoad implements AutoCloseable {
     /** Spreads the threads over the shared CPUs that publishers and relays have left free. */
     public void pinThreads(CpuAffinity affinity) {
         threads.forEach(thread -> thread.runAndWait(affinity::pinToSharedCpu));
-        affinity.deprioritizeBackgroundThreads();
     }
 
     /** Starts to sample staleness, in a peak that is planned to last {@code durationNs}. */
