@@ -198,7 +198,7 @@ time usually fell within two minutes of load, which favors whatever runs last, t
   with the steps of the `benchmarks/` commands that defers the checks to the end.
 - Simulator: of seeds 1-20,000, seed 12813 failed on a fault of the monitor (`check-reviews.md`). Seeds 1-25,000 pass on 0cd8c3b.
 
-## The final commit
+## After write pacing and the second sitting on separate machines
 
 30 s surges at 1.5M/s with 2,500 subscribers, in ms. The baseline (unchecked) alternated with 8ddf13e (clean), on a contended host.
 
@@ -228,3 +228,17 @@ That was a [regression](disk-writes.md#a-quarter-was-too-early), so this row and
 |---|---|---|---|---|
 | bd0ee0c | 2.44, 3.37, 2.81 | 2.89, 10.6, 4.79 | 0, 9,419, 0 | 1.46, 1.34, 1.57 |
 | 5eea7e0 | 5.18, 2.66, 2.19 | 11.4, 3.60, 2.55 | 8,809, 0, 0 | 1.35, 1.25, 1.15 |
+
+## Without nice 19
+
+`baseline` (unchecked), 25c2a03 (clean) and the floor alternated in 30 s surges. Times are in ms. Steal time is that of the load for the
+baseline, and of the whole command for 25c2a03.
+
+| Commit | p50 | p99 | Busy | The floor's p99 | Steal, s |
+|---|---|---|---|---|---|
+| `baseline` | 497, 71, 358 | infinite | 35%, 24%, 31% | | 89, 1, 17 |
+| 25c2a03 | 1.37, 0.64, 0.89 | 10.8, 2.18, 2.84 | 71,840, 0, 400 | 0.96, 1.27, 1.11 | 126, 2, 11 |
+
+One run each of the 5,000 subscribers, the killed and the frozen primary, ITCH and FIX followed, all clean. The docs have the first four.
+FIX had a p99 of 5.9 ms and 0.2% busy replies. Earlier on this host, with nice 19, it had 3.8, 4.0 and 6.7 ms, and twice over 1% busy with a
+fourth gateway. The 2.11 ms in the docs are from bd0ee0c on a quieter host. Also earlier: ITCH 13 ms, and 137 and 138 ms for 5,000 subscribers.
