@@ -79,7 +79,16 @@ At 100 ms, 3,500 subscribers recovered from an outage of 0.3 s with either versi
 without the doubling and 1.1 s with it. Three clusters shared the machine in all these runs. With 110,000 packets/s and an outage of 0.3 s,
 the version without the doubling had 5 violations that I did not trace, and the other four none.
 
-The cost: a subscriber at 250 ms leaves a silent relay after up to 750 ms again. Below the demand no variant keeps the promise, and after an
+The cost is that a subscriber at 250 ms leaves a silent relay after up to 750 ms again. I froze one of three relays about 0.1 s before and
+after the end of the peak, on 8 CPUs. Five of these six runs violated `FEED_CATCH_UP`; the first of the first row was clean.
+
+| Extra wait | Healthy catch-up, ms | Slow readers' | Staleness p99 after an outage of 0.3 s at 90,000 packets/s |
+|---|---|---|---|
+| None | 671, 916 | 996, 1,239 | not run |
+| 100 ms at the first silence | 897, 890 | 1,331, 1,206 | 2,198 ms; 25 violations |
+| **300 ms** | 876, 1,028 | 1,214, 1,431 | 776 ms; 56 violations |
+
+A failure must hit the one second of catch-up to matter, while a collapse lasts, so I kept the wait. Below the demand no variant keeps the promise, and after an
 outage of a second recovery takes 6 s. The 250,000 subscribers were not run again, so that this was their only problem is an inference.
 
 ## Not fixed
