@@ -1,9 +1,11 @@
 package com.wakefield.wex.transport.system;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.Clock;
 import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
 
 /** The operating system's clocks. All instances in a process have the same monotonic origin. */
@@ -12,6 +14,9 @@ public final class SystemClock implements Clock {
 
     /** Reading the precise wall clock allocates, so its offset from the monotonic clock is reused for this long. */
     private static final long OFFSET_LIFETIME_NS = MILLISECONDS.toNanos(10);
+
+    private static final long MAX_READING_DURATION_NS = MICROSECONDS.toNanos(10);
+    private static final int MAX_ATTEMPT_COUNT = 4;
 
     private final EpochNanoClock wallClock = new SystemEpochNanoClock();
     private volatile long wallClockOffsetNs;
@@ -26,9 +31,21 @@ public final class SystemClock implements Clock {
     public long getWallClockNs() {
         long nowNs = getMonotonicNs();
         if (nowNs >= offsetExpiryNs) {
-            wallClockOffsetNs = wallClock.nanoTime() - nowNs;
+            wallClockOffsetNs = measureOffsetNs(this::getMonotonicNs, wallClock);
             offsetExpiryNs = nowNs + OFFSET_LIFETIME_NS;
         }
         return nowNs + wallClockOffsetNs;
+    }
+
+    /** Repeats readings that a preemption has separated. Their order keeps timestamps from being in the future. */
+    static long measureOffsetNs(NanoClock monotonicClock, EpochNanoClock wallClock) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            long startNs = monotonicClock.nanoTime();
+            long wallClockNs = wallClock.nanoTime();
+            long endNs = monotonicClock.nanoTime();
+            if (endNs - startNs <= MAX_READING_DURATION_NS || attemptCount == MAX_ATTEMPT_COUNT) {
+                return wallClockNs - endNs;
+            }
+        }
     }
 }
