@@ -66,6 +66,16 @@ class DelayedUpdatesTest {
         }
     }
 
+    @Test
+    void shouldNotCarryALongerWaitOverToTheNextRelay() {
+        subscriber = feed.subscribeToAll(0, 1, 250);
+        movesAfterSilence(500);
+        movesAfterSilence(500);
+
+        assertThat(movesAfterSilence(1_200)).isTrue();
+        assertThat(movesAfterSilence(800)).isTrue();
+    }
+
     private boolean movesAfterSilence(int durationMs) {
         Endpoint server = subscriber.client.findServer();
         SimulatedProcess relay = pauseRelayAfterAnUpdate();

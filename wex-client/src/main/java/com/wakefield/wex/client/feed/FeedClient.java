@@ -213,6 +213,7 @@ public final class FeedClient implements AutoCloseable {
     private final class ConnectorHandler implements FeedConnector.Handler {
         @Override
         public void onActivate(Connection connection) {
+            retransmissionAllowance.onNewConnection();
             connection
                     .append(new OpenFeedEncoder(), new UnsafeBuffer(new byte[] {BookCodec.FORMAT_VERSION}), 0, 1)
                     .intervalMs(conflation.intervalMs())

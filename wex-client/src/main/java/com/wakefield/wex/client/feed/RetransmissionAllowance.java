@@ -40,4 +40,8 @@ final class RetransmissionAllowance {
     void onResume() {
         resumeCount++;
     }
+
+    void onNewConnection() {
+        resumeCount = 0;
+    }
 }
