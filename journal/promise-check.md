@@ -166,3 +166,29 @@ than a few seconds, the FIX gateway's own 5 ms, TLS, collars and `next-day`.
     cancel was answered again after its order, as the protocol says. The rule now requires that second answer.
 18. **My checker.** It tested the stale mark at 3 s, which for 16 books fell between a paused primary's return and the saving of its last entries.
     Those books had every saved event. It now tests at 2 s, and the same record has no violation.
+
+# Fourth check
+
+A fourth helper that had written none of the code wrote new clients for all six protocols, and a new checker, which detected ten of ten
+mutations. Each run took 60 s on 12 cores, beside 4,000 messages/s of `wex load`, with kills, pauses and disk wipes of every kind of node.
+I ran seeds 5 to 7 with its scripts unchanged. `wex check` was clean in all.
+
+| Seed | Commit | Faults | Native, FIX requests | Books | Catch-up | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 25c2a03 | 50 | 75,778, 22,809 | 123,050 | 510 ms | 7: finding 19 |
+| 2 | 25c2a03 | 54 | 72,816, 22,733 | 124,733 | 329 ms | 0 |
+| 3 | 25c2a03 | 50 | 72,346, 20,422 | 120,300 | 333 ms | 1: finding 19 |
+| 4 | 25c2a03 | 52 | 75,039, 22,573 | 121,758 | 470 ms | 3: finding 19 |
+| 5 | fe09b6e | 45 | 75,232, 22,193 | 123,325 | 547 ms | 0 |
+| 6 | fe09b6e | 55 | 75,680, 22,439 | 129,747 | 432 ms | 0 |
+| 7 | fe09b6e | 55 | 75,234, 22,806 | 127,478 | 286 ms | 0 |
+
+Not covered: network partitions, packet loss, power loss, double faults in a replica set, overload, TLS, GLIMPSE, FIX drop copy, halts and
+protections. After a first run without faults, the checker was corrected to expect one `MASS_CANCELED` per partition.
+
+19. **Fixed.** 43 reports arrived up to 1.3 ms before their own timestamp, so successful cancels seemed to leave orders open. A preemption
+    between reading the monotonic and the wall clock went into their cached offset.
+20. **Fixed.** After four short pauses of one relay, each later failover of a subscriber took 2.9 s, because its doubled wait carried over
+    to other relays. docs/performance.md has the congestion runs after this fix, three of which shared the machine at a time.
+21. **Documented.** `summary.json` gave catch-up times of 2.2 and 1.7 s where the histories show 0.5 and 0.6 s. It counts from
+    `changedSinceNs`, which is only a lower bound.
