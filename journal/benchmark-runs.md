@@ -242,3 +242,6 @@ baseline, and of the whole command for 25c2a03.
 One run each of the 5,000 subscribers, the killed and the frozen primary, ITCH and FIX followed, all clean. The docs have the first four.
 FIX had a p99 of 5.9 ms and 0.2% busy replies. Earlier on this host, with nice 19, it had 3.8, 4.0 and 6.7 ms, and twice over 1% busy with a
 fourth gateway. The 2.11 ms in the docs are from bd0ee0c on a quieter host. Also earlier: ITCH 13 ms, and 137 and 138 ms for 5,000 subscribers.
+
+After the fixes of the fourth promise check, three more surges alternated with the floor on fe09b6e. The docs have those. I attribute their
+lower p99 to less steal time, because neither fix speeds up the order path.
