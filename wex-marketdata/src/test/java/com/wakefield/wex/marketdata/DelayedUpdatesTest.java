@@ -47,9 +47,7 @@ class DelayedUpdatesTest {
 
     @Test
     void shouldWaitLongerWhileTheRelayKeepsResuming() {
-        subscriber = feed.subscribeToAll(0, 1, 250);
-        movesAfterSilence(500);
-        movesAfterSilence(500);
+        subscribeAndResumeTwice();
 
         assertThat(movesAfterSilence(900)).isFalse();
 
@@ -68,12 +66,16 @@ class DelayedUpdatesTest {
 
     @Test
     void shouldNotCarryALongerWaitOverToTheNextRelay() {
-        subscriber = feed.subscribeToAll(0, 1, 250);
-        movesAfterSilence(500);
-        movesAfterSilence(500);
+        subscribeAndResumeTwice();
 
         assertThat(movesAfterSilence(1_200)).isTrue();
         assertThat(movesAfterSilence(800)).isTrue();
+    }
+
+    private void subscribeAndResumeTwice() {
+        subscriber = feed.subscribeToAll(0, 1, 250);
+        assertThat(movesAfterSilence(500)).isFalse();
+        assertThat(movesAfterSilence(500)).isFalse();
     }
 
     private boolean movesAfterSilence(int durationMs) {
