@@ -63,7 +63,7 @@ Three runs with 250,000 subscribers failed after the changes above ([large-clust
 machine, I ran 7,000 subscribers at 250 ms in a network namespace, and dropped their packets with nftables.
 
 Random loss of 1% or 3% was harmless: 45 to 270 connections a second at the peak, and a clean check. A limit on the packet rate was not.
-At that interval one retransmission is a silence of 450 ms, and a reconnection takes about 18 packets, so each drop can cause more drops.
+At that interval one retransmission is a silence of 450 ms, and a reconnection takes about 18 packets (an estimate), so each drop can cause more drops.
 The subscribers need 83,000 packets/s. One run per cell; the rates are those of the peak's last seconds.
 
 | First attempt after a silence of | 90,000 packets/s, after an outage of 0.1 s | 78,000 packets/s |

@@ -109,4 +109,5 @@ faster feed failover since then makes this worse.** The recommended 51 relays we
 The fault run with 150,000 subscribers failed again, with 40 violations on the one host that held the lost relay's subscribers. That
 host dropped packets while they reconnected. [check-reviews.md](check-reviews.md) compares it with the clean run of 54,000.
 
-Still not built: a handover from a slow primary. The faster feed failover [did make this worse](feed-failover.md#the-faster-failover-caused-a-congestion-collapse).
+Still not built: a handover from a slow primary. A later reproduction on one machine suggests that the faster feed failover
+[made the feeds worse](feed-failover.md#the-faster-failover-caused-a-congestion-collapse).

@@ -96,7 +96,8 @@ Nine alternating pairs of unchecked 20 s surges, and two of 16 s, all still with
 | 9 | 1.9, 1.8, 1.3, 2.4, 2.5, 3.0, 2.7, infinite, 6.0, 2.1, 2.0 | 126 |
 
 Nine are usually faster, but leave three idle CPUs instead of five. In eight more runs with nine on a contended host, six had over 1% busy
-replies; there were no runs with eight beside those. The default stays 8.
+replies; there were no runs with eight beside those. Four of the eight had the load's sender threads at nice 10, to favor its
+subscriber threads, without a clear gain. The default stays 8.
 
 Three changes to the event loop were switched every 33 ms within one run, so that they shared its noise. None gained, and none is kept.
 
