@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = Long.MAX_VALUE;
     private long latencyNs;
     private long syncLatencyNs;
+    private long readLatencyNs;
 
     SimulatedDisk(Simulation simulation, String description) {
         this.simulation = simulation;
@@ -110,6 +111,11 @@ public final class SimulatedDisk implements Disk {
      */
     public void setSyncLatencyNs(long syncLatencyNs) {
         this.syncLatencyNs = syncLatencyNs;
+    }
+
+    /** Makes each read block the calling thread for {@code readLatencyNs}. */
+    public void setReadLatencyNs(long readLatencyNs) {
+        this.readLatencyNs = readLatencyNs;
     }
 
     /** Makes a write fail, after storing the part that fits, if it takes the total file size past {@code byteCount}. */
@@ -202,6 +208,10 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public int read(ByteBuffer destination, long fileOffset) {
+            SimulatedProcess process = simulation.getCurrentProcess();
+            if (process != null) {
+                process.blockThread(readLatencyNs);
+            }
             return getOpenContent().read(destination, fileOffset);
         }
 

@@ -36,6 +36,13 @@ final class SimulatedPlatform implements Platform, Clock {
     }
 
     @Override
+    public void sleepUntil(long deadlineNs) {
+        if (simulation.getCurrentProcess() == process) {
+            process.sleepFor(deadlineNs - getMonotonicNs());
+        }
+    }
+
+    @Override
     public Clock getClock() {
         return this;
     }

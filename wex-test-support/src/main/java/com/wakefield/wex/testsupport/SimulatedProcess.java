@@ -34,6 +34,7 @@ public final class SimulatedProcess {
     private Runnable iterationListener = () -> {};
     private boolean alive = true;
     private boolean paused;
+    private boolean inIteration;
     private boolean iterationScheduled;
     private long blockedUntilNs;
     private long timerEventNs = Long.MAX_VALUE;
@@ -191,8 +192,23 @@ public final class SimulatedProcess {
         }
     }
 
+    /** Blocks the running thread for {@code durationNs} more, in a system call that has no effect. */
+    void blockThread(long durationNs) {
+        systemCallDurationNs += durationNs;
+    }
+
+    /** Blocks the running worker thread until {@code durationNs} after the start of its task. */
+    void sleepFor(long durationNs) {
+        if (inIteration) {
+            throw new IllegalStateException("the event loop must not sleep or use a paced disk");
+        }
+        systemCallDurationNs = Math.max(systemCallDurationNs, durationNs);
+    }
+
     private void runIteration() {
+        inIteration = true;
         blockedUntilNs = simulation.getNowNs() + runOnThread(() -> lastWorkCount = loop.runOnce(0));
+        inIteration = false;
         iterationScheduled = false;
         if (alive) {
             iterationListener.run();

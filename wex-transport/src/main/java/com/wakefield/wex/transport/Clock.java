@@ -7,4 +7,7 @@ public interface Clock {
 
     /** Returns nanoseconds since 1970. The value can jump in either direction. */
     long getWallClockNs();
+
+    /** Blocks the calling thread, which must not be an event loop, until the monotonic time {@code deadlineNs}. */
+    void sleepUntil(long deadlineNs);
 }

@@ -18,6 +18,14 @@ public interface DiskFile extends AutoCloseable {
     /** Makes the data written to this file through any handle survive a power loss. */
     void sync();
 
+    /**
+     * Waits until the device has the data written to this file. Unlike {@link #sync}, this guarantees no durability.
+     */
+    default void writeBack() {}
+
+    /** Advises that a read through this handle should fetch only the requested range from the device. */
+    default void disableReadAhead() {}
+
     @Override
     void close();
 }

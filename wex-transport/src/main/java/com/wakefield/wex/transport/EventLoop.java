@@ -27,6 +27,7 @@ public final class EventLoop implements AutoCloseable {
     private final Platform platform;
     private final Clock clock;
     private final Network network;
+    private final IoScheduler ioScheduler;
     private final Signer signer = new Signer();
 
     private final FrameReader frameReader = new FrameReader(this::getCompressor);
@@ -49,6 +50,7 @@ public final class EventLoop implements AutoCloseable {
         this.platform = platform;
         this.clock = platform.getClock();
         this.network = platform.getNetwork();
+        this.ioScheduler = new IoScheduler(clock);
         this.nowNs = clock.getMonotonicNs();
     }
 
@@ -73,6 +75,10 @@ public final class EventLoop implements AutoCloseable {
     /** Returns the network, for protocols that do not use {@link Connection}. */
     public Network getNetwork() {
         return network;
+    }
+
+    public IoScheduler getIoScheduler() {
+        return ioScheduler;
     }
 
     public StageLatencies getStageLatencies() {

@@ -22,6 +22,20 @@ public final class Worker {
         });
     }
 
+    /** Like {@link #submit(Supplier, Consumer)}, but an exception goes to {@code onFailure} and the loop continues. */
+    public <T> void submit(Supplier<T> task, Consumer<T> onComplete, Consumer<RuntimeException> onFailure) {
+        this.<Runnable>submit(
+                () -> {
+                    try {
+                        T result = task.get();
+                        return () -> onComplete.accept(result);
+                    } catch (RuntimeException e) {
+                        return () -> onFailure.accept(e);
+                    }
+                },
+                Runnable::run);
+    }
+
     /** Runs {@code task} on this worker, then {@code onComplete} on the event loop. */
     public void execute(Runnable task, Runnable onComplete) {
         execute(() -> {

@@ -75,6 +75,11 @@ final class FileSystemFile implements DiskFile {
     }
 
     @Override
+    public void writeBack() {
+        sync();
+    }
+
+    @Override
     public void close() {
         CloseHelper.quietClose(channel);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.Clock;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
@@ -35,6 +36,13 @@ public final class SystemClock implements Clock {
             offsetExpiryNs = nowNs + OFFSET_LIFETIME_NS;
         }
         return nowNs + wallClockOffsetNs;
+    }
+
+    @Override
+    public void sleepUntil(long deadlineNs) {
+        for (long nowNs = getMonotonicNs(); nowNs < deadlineNs; nowNs = getMonotonicNs()) {
+            LockSupport.parkNanos(deadlineNs - nowNs);
+        }
     }
 
     /** Repeats readings that a preemption has separated. Their order keeps timestamps from being in the future. */
