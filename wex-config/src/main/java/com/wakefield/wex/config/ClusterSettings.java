@@ -6,6 +6,8 @@ package com.wakefield.wex.config;
  * @param syncBeforeAck whether a journal counts as a copy only after fdatasync
  * @param snapshotIntervalBytes the journal growth between snapshots
  * @param maxOpenOrdersPerSession the limit in each partition
+ * @param maxOpenOrders the limit of all sessions together in each partition
+ * @param maxSweepOrders the most resting orders that one incoming order may reach
  * @param reservedOrders the resting orders for which each matcher allocates memory at start, rather than while trading
  * @param warmUp whether nodes compile their code at start, on hosts that have the cores for it
  * @param feedIntervalMs how often a publisher passes each changed book to the relay tree
@@ -15,18 +17,22 @@ public record ClusterSettings(
         ReplyPolicy replyPolicy,
         long snapshotIntervalBytes,
         int maxOpenOrdersPerSession,
+        int maxOpenOrders,
+        int maxSweepOrders,
         int reservedOrders,
         boolean warmUp,
         int feedIntervalMs) {
     /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
     private static final int MAX_FEED_INTERVAL_MS = 250;
 
-    public static final ClusterSettings DEFAULTS =
-            new ClusterSettings(false, ReplyPolicy.ONE_BACKUP, 1L << 30, 4_000_000, 1_500_000, true, 10);
+    public static final ClusterSettings DEFAULTS = new ClusterSettings(
+            false, ReplyPolicy.ONE_BACKUP, 1L << 30, 4_000_000, 5_000_000, 25_000, 1_500_000, true, 10);
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
         requirePositive("max_open_orders_per_session", maxOpenOrdersPerSession);
+        requirePositive("max_open_orders", maxOpenOrders);
+        requirePositive("max_sweep_orders", maxSweepOrders);
         if (reservedOrders < 0) {
             throw new IllegalArgumentException("reserved_orders = " + reservedOrders + " must be at least 0");
         }

@@ -35,6 +35,8 @@ class MemberLimitsTest {
                     ReplyPolicy.PRIMARY,
                     1L << 30,
                     MAX_OPEN_ORDERS,
+                    ClusterSettings.DEFAULTS.maxOpenOrders(),
+                    ClusterSettings.DEFAULTS.maxSweepOrders(),
                     0,
                     false,
                     ClusterSettings.DEFAULTS.feedIntervalMs()),

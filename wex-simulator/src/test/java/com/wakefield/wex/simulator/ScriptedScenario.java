@@ -41,7 +41,15 @@ abstract class ScriptedScenario {
     ScriptedScenario() {
         NodeCounts counts = new NodeCounts(1, 2, 1, List.of(1));
         ClusterSettings settings = new ClusterSettings(
-                false, ReplyPolicy.PRIMARY, 16_000, 100_000, 0, false, ClusterSettings.DEFAULTS.feedIntervalMs());
+                false,
+                ReplyPolicy.PRIMARY,
+                16_000,
+                100_000,
+                ClusterSettings.DEFAULTS.maxOpenOrders(),
+                ClusterSettings.DEFAULTS.maxSweepOrders(),
+                0,
+                false,
+                ClusterSettings.DEFAULTS.feedIntervalMs());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         exchange = new SimulatedExchange(
                 simulation, new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false));

@@ -38,6 +38,8 @@ final class PrivateCluster {
                         settings.replyPolicy(),
                         Integer.MAX_VALUE,
                         Integer.MAX_VALUE,
+                        ClusterSettings.DEFAULTS.maxOpenOrders(),
+                        ClusterSettings.DEFAULTS.maxSweepOrders(),
                         0,
                         false,
                         FEED_INTERVAL_MS),
