@@ -48,6 +48,7 @@ public final class SimulatedProcess {
         this.host = host;
         this.platform = new SimulatedPlatform(simulation, this);
         this.loop = new EventLoop(platform);
+        this.blockedUntilNs = simulation.getNowNs();
         wake();
     }
 
@@ -127,6 +128,7 @@ public final class SimulatedProcess {
 
     /** Stops all threads like SIGSTOP. The host still accepts connections and buffers their input. */
     public void pause() {
+        wake();
         paused = true;
     }
 
@@ -143,6 +145,7 @@ public final class SimulatedProcess {
     void wake() {
         if (alive && !iterationScheduled) {
             iterationScheduled = true;
+            loop.addSleepTime(Math.max(0, simulation.getNowNs() - blockedUntilNs));
             schedule(Math.max(0, blockedUntilNs - simulation.getNowNs()) + drawIterationNs(), this::runIteration);
         }
     }

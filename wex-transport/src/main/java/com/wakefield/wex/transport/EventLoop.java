@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoop implements AutoCloseable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
+    private static final long PAUSE_DETECTION_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     private final Platform platform;
     private final Clock clock;
@@ -44,7 +45,14 @@ public final class EventLoop implements AutoCloseable {
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
-    private long previousWorkStartNs = Long.MAX_VALUE;
+    private long maxSleepNs = MAX_WAIT_NS;
+    private long pollStartNs;
+    private long pollTimeoutNs;
+
+    /** Every socket that had input at this time has been reported as readable. */
+    private long completePollNs;
+
+    private long previousPollNs;
 
     public EventLoop(Platform platform) {
         this.platform = platform;
@@ -52,6 +60,7 @@ public final class EventLoop implements AutoCloseable {
         this.network = platform.getNetwork();
         this.ioScheduler = new IoScheduler(clock);
         this.nowNs = clock.getMonotonicNs();
+        this.completePollNs = nowNs;
     }
 
     /** Returns the monotonic time as of the last socket read or the start of the current step of the loop. */
@@ -59,9 +68,25 @@ public final class EventLoop implements AutoCloseable {
         return nowNs;
     }
 
-    /** Returns since when the input of this iteration may have waited: it arrived during the previous one's work. */
+    /**
+     * Returns since when the input of this iteration may have waited: the time since the previous poll, less the time
+     * that this poll slept. A pause of the process during that sleep is seen only if it outlasts the poll's timeout.
+     */
     public long getEarliestArrivalNs() {
-        return Math.min(previousWorkStartNs, workStartNs);
+        return Math.min(workStartNs, previousPollNs + getSleptNs());
+    }
+
+    /** Makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses no pause of over a millisecond. */
+    public void enablePauseDetection() {
+        maxSleepNs = PAUSE_DETECTION_INTERVAL_NS;
+    }
+
+    /**
+     * For a caller of {@code runOnce(0)} that sleeps itself: no socket was ready for {@code sleptNs} since the last
+     * call.
+     */
+    public void addSleepTime(long sleptNs) {
+        completePollNs += sleptNs;
     }
 
     public Clock getClock() {
@@ -141,7 +166,7 @@ public final class EventLoop implements AutoCloseable {
     public void runUntil(BooleanSupplier stopCondition, long spinNs) {
         long lastWorkNs = refreshTime();
         while (!stopCondition.getAsBoolean()) {
-            if (runOnce(nowNs - lastWorkNs <= spinNs ? 0 : MAX_WAIT_NS) > 0) {
+            if (runOnce(nowNs - lastWorkNs <= spinNs ? 0 : maxSleepNs) > 0) {
                 lastWorkNs = nowNs;
             }
         }
@@ -150,7 +175,6 @@ public final class EventLoop implements AutoCloseable {
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
     public int runOnce(long maxWaitNs) {
         int workCount = pollNetwork(maxWaitNs);
-        refreshTime();
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
             workCount++;
@@ -217,15 +241,26 @@ public final class EventLoop implements AutoCloseable {
 
     private int pollNetwork(long maxWaitNs) {
         waiting = maxWaitNs > 0;
-        long waitNs = Math.max(0, Math.min(maxWaitNs, getNextDeadlineNs() - refreshTime()));
+        previousPollNs = completePollNs;
+        pollStartNs = refreshTime();
+        pollTimeoutNs = Math.max(0, Math.min(maxWaitNs, getNextDeadlineNs() - pollStartNs));
         workStartNs = Long.MAX_VALUE;
-        int readyCount = network.poll(waitNs);
+        int readyCount = network.poll(pollTimeoutNs);
         waiting = false;
+        refreshTime();
+        if (readyCount < Network.MAX_READY_COUNT) {
+            completePollNs = pollStartNs + getSleptNs();
+        }
         return readyCount;
     }
 
+    /** A poll that has outlasted its timeout may have been paused from its start. */
+    private long getSleptNs() {
+        long pollDurationNs = workStartNs - pollStartNs;
+        return pollDurationNs <= pollTimeoutNs ? pollDurationNs : 0;
+    }
+
     private void finishIteration(boolean hadWork) {
-        previousWorkStartNs = hadWork ? workStartNs : Long.MAX_VALUE;
         if (!unflushedConnections.isEmpty()) {
             long flushStartNs = refreshTime();
             Connection.flushAll(unflushedConnections);

@@ -4,6 +4,9 @@ import java.util.function.Consumer;
 
 /** Non-blocking TCP for one thread. Every callback runs inside {@link #poll}. */
 public interface Network {
+    /** A {@link #poll} that reports this many sockets may have left out others. It is the JDK's limit for epoll. */
+    int MAX_READY_COUNT = 1024;
+
     /** A listening socket. */
     interface Listener extends AutoCloseable {
         /** Returns the bound address, which has the assigned port if port 0 was requested. */

@@ -1,0 +1,65 @@
+package com.wakefield.wex.testsupport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.transport.ArrivalEstimator;
+import com.wakefield.wex.transport.EventLoop;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ArrivalEstimatorTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess process = simulation.startProcess("host");
+    private final EventLoop loop = process.getLoop();
+    private final ArrivalEstimator estimator = new ArrivalEstimator(loop);
+    private long waitNs;
+
+    @Test
+    void shouldNotCountTheSleepOfAnIdleLoop() {
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(readAndGetWaitMs(false)).isZero();
+    }
+
+    @Test
+    void shouldCountAPauseOnce() {
+        pauseForMs(20);
+
+        assertThat(readAndGetWaitMs(false)).isEqualTo(20);
+        assertThat(readAndGetWaitMs(false)).isZero();
+    }
+
+    @Test
+    void shouldKeepTheAgeOfABacklogUntilAReadEmptiesTheSocket() {
+        pauseForMs(20);
+
+        assertThat(readAndGetWaitMs(true)).isEqualTo(20);
+        assertThat(readAndGetWaitMs(false)).isEqualTo(21);
+        assertThat(readAndGetWaitMs(false)).isZero();
+    }
+
+    @Test
+    void shouldCountTheTimeForWhichReadingWasDisabled() {
+        process.execute(estimator::onReadDisabled);
+        simulation.runFor(Duration.ofMillis(30));
+
+        assertThat(readAndGetWaitMs(false)).isEqualTo(30);
+    }
+
+    private void pauseForMs(long durationMs) {
+        simulation.runFor(Duration.ofMillis(50));
+        process.pause();
+        simulation.runFor(Duration.ofMillis(durationMs));
+        process.resume();
+    }
+
+    private long readAndGetWaitMs(boolean filledBuffer) {
+        process.execute(() -> {
+            estimator.onRead(filledBuffer);
+            waitNs = loop.getNowNs() - estimator.getArrivalNs();
+        });
+        simulation.runFor(Duration.ofMillis(1));
+        return Math.round((double) waitNs / MILLISECONDS.toNanos(1));
+    }
+}
