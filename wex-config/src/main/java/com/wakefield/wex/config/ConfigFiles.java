@@ -73,7 +73,6 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             }
         }
         TextFiles.write(directory.resolve(REVISION_FILE_NAME), revision + "\n");
-        disk.syncDirectory();
     }
 
     private static String readSharedText(Path file) {

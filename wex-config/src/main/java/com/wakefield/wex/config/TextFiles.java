@@ -1,21 +1,15 @@
 package com.wakefield.wex.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 
-/** Reads and writes small UTF-8 files. A write is atomic: a crash leaves the old content or the new. */
+/** Reads and writes small UTF-8 files. A write goes through an {@link AtomicFile}. */
 public final class TextFiles {
     private TextFiles() {}
 
@@ -48,14 +42,9 @@ public final class TextFiles {
     }
 
     private static void replaceFile(Path file, CharSequence text, FileAttribute<?>... attributes) {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        try {
-            Files.deleteIfExists(temporaryFile);
-            try (FileChannel channel = FileChannel.open(temporaryFile, Set.of(CREATE_NEW, WRITE), attributes)) {
-                Channels.newOutputStream(channel).write(text.toString().getBytes(UTF_8));
-                channel.force(true);
-            }
-            Files.move(temporaryFile, file, ATOMIC_MOVE);
+        try (AtomicFile target = new AtomicFile(file, attributes)) {
+            target.getOutput().write(text.toString().getBytes(UTF_8));
+            target.commit();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file + ": " + e, e);
         }

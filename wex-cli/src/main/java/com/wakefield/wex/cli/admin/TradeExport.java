@@ -1,18 +1,14 @@
 package com.wakefield.wex.cli.admin;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
+import com.wakefield.wex.config.AtomicFile;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +47,12 @@ final class TradeExport {
         }
         progress.accept("exporting " + tradeCount + " trades");
         Path partsDirectory = Files.createTempDirectory(Files.createDirectories(directory), "export-");
-        try {
-            Files.move(concatenateParts(writeParts(partsDirectory)), file, ATOMIC_MOVE);
+        try (AtomicFile target = new AtomicFile(file)) {
+            for (Path part : writeParts(partsDirectory)) {
+                Files.copy(part, target.getOutput());
+                Files.delete(part);
+            }
+            target.commitAndKeepOldFile().ifPresent(backup -> progress.accept("kept the previous export as " + backup));
         } finally {
             IoUtil.delete(partsDirectory.toFile(), true);
         }
@@ -69,16 +69,5 @@ final class TradeExport {
                     return part;
                 })
                 .toList();
-    }
-
-    private static Path concatenateParts(List<Path> parts) throws IOException {
-        try (FileChannel output = FileChannel.open(parts.get(0), StandardOpenOption.APPEND)) {
-            for (Path part : parts.subList(1, parts.size())) {
-                Files.copy(part, Channels.newOutputStream(output));
-                Files.delete(part);
-            }
-            output.force(true);
-        }
-        return parts.get(0);
     }
 }

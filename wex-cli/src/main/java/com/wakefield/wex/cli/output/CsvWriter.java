@@ -1,32 +1,32 @@
 package com.wakefield.wex.cli.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.wakefield.wex.config.AtomicFile;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Streams millions of rows to a CSV file, which appears only once {@link #commit} has completed it. */
 public final class CsvWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CsvWriter.class);
     private static final int FLUSH_LENGTH = 256 * 1024;
     private static final String FORMULA_CHARACTERS = "=+-@";
 
     private final Path file;
-    private final Path temporaryFile;
-    private final Writer writer;
+    private final AtomicFile target;
     private final StringBuilder text = new StringBuilder();
     private final Long2ObjectHashMap<String> symbolCells = new Long2ObjectHashMap<>();
     private final Map<Enum<?>, String> enumCells = new HashMap<>();
@@ -35,9 +35,9 @@ public final class CsvWriter implements AutoCloseable {
     /** Starts the file with a header row, unless {@code columnNames} is empty. */
     public CsvWriter(Path file, List<String> columnNames) {
         this.file = file;
-        this.temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+
         try {
-            writer = Files.newBufferedWriter(temporaryFile);
+            target = new AtomicFile(file);
         } catch (IOException e) {
             throw createWriteException(e);
         }
@@ -46,12 +46,11 @@ public final class CsvWriter implements AutoCloseable {
         }
     }
 
-    /** Completes the file, and returns its row count without the header. */
+    /** Completes the file, and returns its row count without the header. An older file with other rows is kept. */
     public long commit() {
         flushText();
         try {
-            writer.close();
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            target.commitAndKeepOldFile().ifPresent(backup -> LOG.warn("kept the previous {} as {}", file, backup));
             return rowCount;
         } catch (IOException e) {
             throw createWriteException(e);
@@ -61,8 +60,7 @@ public final class CsvWriter implements AutoCloseable {
     /** Discards the rows unless they are committed. */
     @Override
     public void close() {
-        CloseHelper.quietClose(writer);
-        IoUtil.deleteIfExists(temporaryFile.toFile());
+        target.close();
     }
 
     /** Adds a cell that needs no quoting, or that {@link #formatText} has returned. */
@@ -122,7 +120,7 @@ public final class CsvWriter implements AutoCloseable {
 
     private void flushText() {
         try {
-            writer.append(text);
+            target.getOutput().write(text.toString().getBytes(UTF_8));
             text.setLength(0);
         } catch (IOException e) {
             throw createWriteException(e);
