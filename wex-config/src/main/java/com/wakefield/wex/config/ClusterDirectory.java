@@ -51,7 +51,9 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         SymbolsFile.write(path.resolve(SymbolsFile.NAME), Listings.assignPartitions(listings, partitionCount));
         CredentialsFile.write(path.resolve(CredentialsFile.NAME), accounts);
         TextFiles.writeSecret(path.resolve(SECRET_FILE_NAME), Secrets.generateSecret() + "\n");
-        directory.writeFirstOperator(Secrets.generateSecret());
+        OperatorsFile.write(
+                path.resolve(OperatorsFile.NAME),
+                List.of(new Credentials(OperatorsFile.FIRST_OPERATOR, Secrets.generateSecret())));
         clusterFile.write(path.resolve(ClusterFile.NAME));
         disk.syncDirectory();
         return directory;
@@ -94,14 +96,6 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 MembersFile.read(path.resolve(MembersFile.NAME), accounts),
                 StartOfDayFile.read(path.resolve(StartOfDayFile.NAME)),
                 ConfigFiles.readRevision(path));
-    }
-
-    /**
-     * Gives a directory that predates operators.csv its first operator. The secret is derived from the cluster's, so
-     * that every host's copy gains the same.
-     */
-    void addDerivedOperator() {
-        writeFirstOperator(deriveSecret("wex-first-operator"));
     }
 
     public List<NodeConfig> getNodes() {
@@ -187,10 +181,5 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     private String deriveSecret(String purpose) {
         return HexFormat.of().formatHex(Secrets.deriveKey(readSecret(), purpose.getBytes(UTF_8)));
-    }
-
-    private void writeFirstOperator(String secret) {
-        OperatorsFile.write(
-                path.resolve(OperatorsFile.NAME), List.of(new Credentials(OperatorsFile.FIRST_OPERATOR, secret)));
     }
 }

@@ -89,12 +89,7 @@ public final class ConfigStore {
     }
 
     private ConfigFiles readFiles() {
-        return callLocked(() -> {
-            if (!Files.exists(path.resolve(OperatorsFile.NAME)) && ConfigFiles.readRevision(path) == 0) {
-                opener.get().addDerivedOperator();
-            }
-            return ConfigFiles.read(path);
-        });
+        return callLocked(() -> ConfigFiles.read(path));
     }
 
     private static ConfigVersion readVersion(ClusterDirectory directory) {

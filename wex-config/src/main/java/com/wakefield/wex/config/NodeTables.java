@@ -3,7 +3,6 @@ package com.wakefield.wex.config;
 import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.protocol.MarketRules;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +16,7 @@ final class NodeTables {
 
     static List<NodeConfig> read(TomlSection root) {
         List<TomlSection> sections = root.getTables("node");
-        List<NodeConfig> nodes =
-                addMissingAdminPorts(sections.stream().map(NodeTables::readNode).toList());
+        List<NodeConfig> nodes = sections.stream().map(NodeTables::readNode).toList();
         Map<String, Integer> lineNumbers = new HashMap<>();
         for (int index = 0; index < nodes.size(); index++) {
             NodeConfig node = nodes.get(index);
@@ -79,24 +77,10 @@ final class NodeTables {
     private static Map<Service, Integer> readPorts(TomlSection section, NodeKind kind) {
         Map<Service, Integer> ports = new EnumMap<>(Service.class);
         for (Service service : kind.getServices()) {
-            String key = EnumNames.format(service);
-            if (service != Service.ADMIN || section.hasKey(key)) {
-                ports.put(service, section.getInt(key, 1, MAX_PORT));
-            }
+            ports.put(service, section.getInt(EnumNames.format(service), 1, MAX_PORT));
         }
         section.rejectUnknownKeys();
         return ports;
-    }
-
-    /** Older files have no admin ports. Those follow the highest port, so every host derives the same. */
-    private static List<NodeConfig> addMissingAdminPorts(List<NodeConfig> nodes) {
-        int highestPort = NodePlanner.findHighestPort(nodes);
-        List<NodeConfig> completeNodes = new ArrayList<>();
-        for (NodeConfig node : nodes) {
-            completeNodes.add(
-                    node.ports().containsKey(Service.ADMIN) ? node : node.withPort(Service.ADMIN, ++highestPort));
-        }
-        return completeNodes;
     }
 
     private static void requireUnique(TomlSection section, String key, String value, Map<String, Integer> lineNumbers) {

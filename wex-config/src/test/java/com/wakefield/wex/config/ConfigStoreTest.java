@@ -3,10 +3,7 @@ package com.wakefield.wex.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,24 +27,6 @@ class ConfigStoreTest {
         ClusterDirectory.create(path, file, Listings.generate(2), 1, 1);
         store = new ConfigStore(path);
         original = store.loadVersion();
-    }
-
-    @Test
-    void shouldGiveEveryCopyOfAReleasedDirectoryTheSameOperatorAndAdminPorts() throws IOException {
-        Path clusterFile = path.resolve(ClusterFile.NAME);
-        Path operatorsFile = path.resolve(OperatorsFile.NAME);
-        Files.writeString(clusterFile, Files.readString(clusterFile).replaceAll(", admin = \\d+", ""));
-        Files.delete(operatorsFile);
-        ConfigVersion migrated = store.loadVersion();
-        Files.delete(operatorsFile);
-
-        assertThat(store.loadVersion().operators()).hasSize(1).isEqualTo(migrated.operators());
-        assertThat(Files.getPosixFilePermissions(operatorsFile))
-                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
-        assertThat(migrated.config().nodes())
-                .allMatch(node -> node.ports().containsKey(Service.ADMIN))
-                .flatMap(node -> node.ports().values())
-                .doesNotHaveDuplicates();
     }
 
     @Test

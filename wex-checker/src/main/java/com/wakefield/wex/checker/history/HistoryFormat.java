@@ -29,7 +29,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class HistoryFormat {
     static final int MAGIC = 0x48584557;
 
-    /** Version 2 added {@link #FIX_MESSAGE}, so its reader also reads version 1. */
     static final int VERSION = 2;
 
     static final int VERSION_OFFSET = 4;

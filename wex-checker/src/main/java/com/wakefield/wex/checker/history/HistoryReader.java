@@ -121,8 +121,8 @@ public final class HistoryReader implements AutoCloseable {
             throw createFormatException("is damaged or not a history: block " + blockCount + " has no header");
         }
         int version = next.getInt(HistoryFormat.VERSION_OFFSET, ByteOrder.LITTLE_ENDIAN);
-        if (version < 1 || version > HistoryFormat.VERSION) {
-            throw createFormatException("has format version " + version + ", expected 1 to " + HistoryFormat.VERSION);
+        if (version != HistoryFormat.VERSION) {
+            throw createFormatException("has format version " + version + ", expected " + HistoryFormat.VERSION);
         }
         if (next.getInt(HistoryFormat.CHECKSUM_OFFSET, ByteOrder.LITTLE_ENDIAN)
                 != HistoryFormat.computeChecksum(next)) {

@@ -65,15 +65,6 @@ class HistoryFileTest {
     }
 
     @Test
-    void shouldReadFormatVersion1() throws IOException {
-        byte[] bytes = Files.readAllBytes(history.path());
-        bytes[HistoryFormat.VERSION_OFFSET] = 1;
-        Files.write(history.path(), bytes);
-
-        assertThat(readDigests()).isEqualTo(recordedDigests);
-    }
-
-    @Test
     void shouldRefuseAnotherFormatVersion() throws IOException {
         flipBit(HistoryFormat.VERSION_OFFSET);
 
