@@ -54,6 +54,11 @@ final class PartitionComparison {
         findings.addViolations(mostAdvanced.journal().violations());
         findings.addOmission(
                 "missing journals of partition " + mostAdvanced.journal().partition(), REPLICA_COUNT - replicas.size());
+        if (completeJournalCount == 0) {
+            findings.addViolation(
+                    Promise.DURABILITY,
+                    "partition " + mostAdvanced.journal().partition() + " has no journal that is readable to its end");
+        }
         for (int index = 0; index < replicas.size(); index++) {
             JournalDigest journal = replicas.get(index).journal();
             if (journal.incompleteReason() != null) {

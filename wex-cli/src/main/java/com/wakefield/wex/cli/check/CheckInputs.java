@@ -7,6 +7,8 @@ import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.JournalSyncer;
@@ -53,11 +55,27 @@ public record CheckInputs(
         if (clusterDirectory != null && journals.isEmpty() && remote.journals().isEmpty()) {
             throw new InputException(clusterDirectory, "no replica has a data directory on this host");
         }
+        if (clusterDirectory != null) {
+            requireEveryPartition(ClusterDirectory.open(clusterDirectory));
+        }
         return runOnAllCores(executor -> Checker.check(remote, histories, journals, executor));
     }
 
     Digest computeDigest() {
         return runOnAllCores(executor -> Checker.computeDigest(remote, histories, journals, executor));
+    }
+
+    /** Only a replica on another host can have a journal that this check is not given. */
+    private void requireEveryPartition(ClusterDirectory cluster) {
+        for (NodeConfig node : cluster.getNodes()) {
+            if (node.kind() == NodeKind.REPLICA
+                    && node.isOnLoopback()
+                    && journals.stream().noneMatch(journal -> journal.partition() == node.partition())
+                    && remote.journals().stream().noneMatch(journal -> journal.partition() == node.partition())) {
+                throw new InputException(
+                        cluster.getDataRoot(), "no replica of partition " + node.partition() + " has a data directory");
+            }
+        }
     }
 
     private static <T> T runOnAllCores(Function<Executor, T> task) {
