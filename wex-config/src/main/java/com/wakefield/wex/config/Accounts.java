@@ -36,8 +36,8 @@ public final class Accounts {
     public static List<Account> generate(int sessionCount, int fixSessionCount, RandomGenerator random) {
         int maxTotalCount =
                 MarketRules.MAX_SESSION - ACCOUNTS_PER_OTHER_PROTOCOL * (AccessProtocol.values().length - 2);
-        requireCount("FIX session count", fixSessionCount, maxTotalCount - 1);
-        requireCount("session count", sessionCount, maxTotalCount - fixSessionCount);
+        requireCount("FIX session count", fixSessionCount, 0, maxTotalCount - 1);
+        requireCount("session count", sessionCount, 1, maxTotalCount - fixSessionCount);
         List<Account> accounts = new ArrayList<>();
         for (AccessProtocol protocol : AccessProtocol.values()) {
             int count = switch (protocol) {
@@ -58,7 +58,7 @@ public final class Accounts {
     public static Account generateNextAccount(
             List<Account> accounts, String member, AccessProtocol protocol, RandomGenerator random) {
         int session = accounts.stream().mapToInt(Account::session).max().orElse(0) + 1;
-        requireCount("session", session, MarketRules.MAX_SESSION);
+        requireCount("session", session, 1, MarketRules.MAX_SESSION);
         // An ITCH username has only six characters.
         String prefix = protocol == AccessProtocol.ITCH ? "i" : EnumNames.format(protocol) + "-";
         return new Account(
@@ -84,9 +84,10 @@ public final class Accounts {
         return password.toString();
     }
 
-    private static void requireCount(String name, int count, int maxCount) {
-        if (count < 1 || count > maxCount) {
-            throw new IllegalArgumentException("the " + name + " " + count + " must be from 1 to " + maxCount);
+    private static void requireCount(String name, int count, int minCount, int maxCount) {
+        if (count < minCount || count > maxCount) {
+            throw new IllegalArgumentException(
+                    "the " + name + " " + count + " must be from " + minCount + " to " + maxCount);
         }
     }
 }

@@ -25,6 +25,9 @@ public final class CredentialsFile {
                 accounts.add(account);
             }
         }
+        if (accounts.isEmpty()) {
+            throw new InputException(file, "expected at least one account");
+        }
         return accounts;
     }
 

@@ -72,6 +72,20 @@ public final class CsvReader implements AutoCloseable {
         return column;
     }
 
+    /** Like {@link #findColumn}, but fails if the file lacks the column and has one with a similar name. */
+    public int findOptionalColumn(String name) {
+        int column = findColumn(name);
+        for (String otherName : header.columnNames()) {
+            if (column == NO_COLUMN && ColumnNames.isSimilar(otherName, name)) {
+                throw new InputException(
+                        file,
+                        header.lineNumber(),
+                        "unknown column " + otherName + " would be ignored; rename it to " + name + ", or delete it");
+            }
+        }
+        return column;
+    }
+
     /** Fails if the header names a column that is not one of {@code knownColumns}. */
     public void rejectOtherColumns(List<String> knownColumns) {
         for (String name : header.columnNames()) {
@@ -185,7 +199,8 @@ public final class CsvReader implements AutoCloseable {
                 continue;
             }
             if (column > 0 && getColumnName(column).isEmpty()) {
-                throw createError("the value '" + values[column] + "' in column " + (column + 1)
+                // The value may be part of a password.
+                throw createError("the value in column " + (column + 1)
                         + " has no header; quote values that contain the delimiter");
             }
             hasValue = true;

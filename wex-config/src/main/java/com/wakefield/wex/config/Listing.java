@@ -1,9 +1,11 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.protocol.Prices;
+
 /**
  * One listed symbol.
  *
- * @param referencePrice in units of $0.0001
+ * @param referencePrice in units of $0.0001, and not necessarily on a tick
  * @param weight the symbol's expected share of the load, relative to the other listings
  * @param collarBasisPoints how far through the last or reference price an order may be priced; 0 for no collar
  */
@@ -11,6 +13,19 @@ public record Listing(String symbol, int referencePrice, double weight, int part
     /** Creates a listing without a collar. */
     public Listing(String symbol, int referencePrice, double weight, int partition) {
         this(symbol, referencePrice, weight, partition, 0);
+    }
+
+    /** Returns the highest price that an order may have and that is not above the reference price. */
+    public int getReferenceTickPrice() {
+        return Prices.roundDown(referencePrice);
+    }
+
+    public Listing withSymbol(String newSymbol) {
+        return new Listing(newSymbol, referencePrice, weight, partition, collarBasisPoints);
+    }
+
+    public Listing withReferencePrice(int price) {
+        return new Listing(symbol, price, weight, partition, collarBasisPoints);
     }
 
     public Listing withCollar(int basisPoints) {

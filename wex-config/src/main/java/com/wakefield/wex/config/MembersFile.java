@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.agrona.IoUtil;
 
 /** members.csv: one {@link MemberRules} a row. The file, and every column but {@code member}, is optional. */
 public final class MembersFile {
@@ -54,11 +55,19 @@ public final class MembersFile {
                 members.add(rules);
             }
         }
+        if (members.isEmpty()) {
+            throw new InputException(file, "has a header but no rows; to remove all members' limits, delete the file");
+        }
         return members;
     }
 
+    /** Writes {@code file}, or deletes it if there are no {@code members}. */
     public static void write(Path file, Collection<MemberRules> members) {
-        TextFiles.write(file, CsvText.format(COLUMNS, members, MembersFile::listCells));
+        if (members.isEmpty()) {
+            IoUtil.deleteIfExists(file.toFile());
+        } else {
+            TextFiles.write(file, CsvText.format(COLUMNS, members, MembersFile::listCells));
+        }
     }
 
     public static String formatNotional(long notional) {

@@ -1,16 +1,43 @@
 package com.wakefield.wex.config;
 
-/** The rule for names that serve as file names, usernames and spreadsheet cells. */
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The rules for the names of nodes, members, operators and symbols. */
 public final class Names {
     private static final String PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,31}";
 
     private Names() {}
 
-    /** Returns {@code name}, or throws an IllegalArgumentException. */
+    /**
+     * Returns {@code name} if it can be a file name, a username and a spreadsheet cell, or throws an
+     * IllegalArgumentException.
+     */
     public static String requireValid(String name) {
         if (!name.matches(PATTERN)) {
             throw new IllegalArgumentException("name '" + name + "' must match " + PATTERN);
         }
         return name;
+    }
+
+    /**
+     * Describes the first of {@code names} that is not in {@code existingNames} and differs from another only in case.
+     */
+    public static Optional<String> findCaseConflict(
+            String kind, Collection<String> existingNames, Collection<String> names) {
+        Set<String> acceptedNames = new HashSet<>(existingNames);
+        Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        names.stream().filter(acceptedNames::contains).forEach(name -> spellings.put(name, name));
+        for (String name : names) {
+            String spelling = spellings.computeIfAbsent(name, unused -> name);
+            if (!spelling.equals(name) && !acceptedNames.contains(name)) {
+                return Optional.of(kind + " " + name + " differs from " + kind + " " + spelling + " only in case");
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -29,6 +29,13 @@ public final class SymbolsFile {
     public static List<Listing> read(Path file) {
         try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price")) {
             List<Listing> listings = readRows(file, csv, () -> NodeConfig.NO_PARTITION);
+            Names.findCaseConflict(
+                            "symbol",
+                            List.of(),
+                            listings.stream().map(Listing::symbol).toList())
+                    .ifPresent(conflict -> {
+                        throw new InputException(file, conflict);
+                    });
             String lastSymbol = listings.get(listings.size() - 1).symbol();
             if (listings.size() > 1 && TOTAL_ROW_LABEL.matcher(lastSymbol).matches()) {
                 throw new InputException(
@@ -82,8 +89,8 @@ public final class SymbolsFile {
     private static List<Listing> readRows(Path file, CsvReader csv, IntSupplier partitionReader) {
         int symbolColumn = csv.findColumn("symbol");
         int priceColumn = csv.findColumn("reference_price");
-        int weightColumn = csv.findColumn("weight");
-        int collarColumn = csv.findColumn("collar_percent");
+        int weightColumn = csv.findOptionalColumn("weight");
+        int collarColumn = csv.findOptionalColumn("collar_percent");
         List<Listing> listings = new ArrayList<>();
         while (csv.nextRow()) {
             String symbol = csv.parseValue(symbolColumn, SymbolsFile::parseSymbol);
@@ -109,11 +116,12 @@ public final class SymbolsFile {
         return symbol;
     }
 
+    /** Converts dollars, such as {@code 10.25} or {@code $142.665}. A last sale need not be on a tick. */
     public static int parseReferencePrice(String text) {
-        int price = Prices.parse(text);
-        if (!Prices.isValid(price)) {
-            throw new IllegalArgumentException("price '" + text + "' must be from 0.0001 to "
-                    + Prices.format(Prices.MAX_PRICE) + ", in whole cents from 1.00 up");
+        int price = Prices.parse(text.replaceFirst("^\\$", ""));
+        if (price < 1 || price > Prices.MAX_PRICE) {
+            throw new IllegalArgumentException(
+                    "price '" + text + "' must be from 0.0001 to " + Prices.format(Prices.MAX_PRICE));
         }
         return price;
     }

@@ -57,6 +57,7 @@ class MembersFileTest {
             delimiter = '|',
             value = {
                 "member,max_quantity member-1,5 | unknown column max_quantity",
+                "member,max_order_quantity | has a header but no rows",
                 "member member-9 | member-9 has no account",
                 "member member-1 member-1 | already used on line 2",
                 "member,max_order_quantity member-1,5.000 | must be an integer from 0",

@@ -40,9 +40,10 @@ class SymbolsFileTest {
             AAA,2,1         | symbol AAA is already used on line 3
             TOOLONGNAME,1,1 | must have 1 to 8 characters
             =1+1,1,1        | must start with a letter or a digit
-            B,10.255,1      | in whole cents from 1.00 up
+            B,10.25555,1    | with at most 4 decimals
+            B,0,1           | must be from 0.0001 to 199999.99
             B,"10,25",1     | price '10,25' must be decimal dollars
-            B,1,234.50,1    | the value '1' in column 4 has no header
+            B,1,234.50,1    | the value in column 4 has no header
             B,,1            | column reference_price is empty
             B,1             | column weight is empty
             B,1,-1          | '-1' must be a decimal number
@@ -75,6 +76,38 @@ class SymbolsFileTest {
                 .hasMessageContainingAll("symbols.csv:2: ", "missing: reference_price");
         assertThatThrownBy(() -> readText("symbol,reference_price,Symbol\nAAA,1,B\n"))
                 .hasMessageContaining("the column symbol twice");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "collar, collar_percent",
+        "collar_pct, collar_percent",
+        "Collar %, collar_percent",
+        "Price Collar (%), collar_percent",
+        "CollarPercent, collar_percent",
+        "colar_percent, collar_percent",
+        "coller, collar_percent",
+        "weights, weight",
+        "wieght, weight"
+    })
+    void shouldRefuseAMisspelledOptionalColumn(String column, String expectedColumn) {
+        assertThatThrownBy(() -> readText("symbol,reference_price," + column + "\nAAA,1,5\n"))
+                .hasMessageContainingAll("symbols.csv:1: unknown column", "rename it to " + expectedColumn);
+    }
+
+    @Test
+    void shouldReadTheLastSalesOfAScreenerExport() throws IOException {
+        assertThat(readText("""
+                        Symbol,Name,Reference Price,% Change,Market Cap,Dollar Volume
+                        A,"Agilent, Inc.",$142.665,1.2%,40000,9
+                        BRK/B,Berkshire,470.1234,0%,,1
+                        """)).extracting(Listing::referencePrice).containsExactly(1_426_650, 4_701_234);
+    }
+
+    @Test
+    void shouldRefuseSymbolsThatDifferOnlyInCase() {
+        assertThatThrownBy(() -> readText("symbol,reference_price\nNEWCO,1\nBACpB,1\nnewco,1\n"))
+                .hasMessageContaining("symbol newco differs from symbol NEWCO only in case");
     }
 
     @Test

@@ -22,6 +22,7 @@ import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -141,6 +142,57 @@ class HistoryCommandsTest {
         assertThat(runWex("check", emptyDirectory)).isOne();
         assertThat(runWex("check", outputDirectory.resolve("orders.history"))).isOne();
         assertThat(output.toString()).contains("has no .history files", "not an output directory or an intact digest");
+    }
+
+    @Test
+    void shouldNotReplaceAnotherFileWithADigest() throws IOException {
+        Path history = outputDirectory.resolve("orders.history");
+        Path digestFile = outputDirectory.resolve("digest");
+
+        assertThat(runWex("check", outputDirectory, "--write-digest", history)).isOne();
+        assertThat(runWex("check", outputDirectory, "--write-digest", digestFile))
+                .isZero();
+        assertThat(runWex("check", outputDirectory, "--write-digest", digestFile))
+                .isZero();
+
+        assertThat(output.toString()).contains("exists and is not a digest");
+        assertThat(runWex("check", digestFile)).isZero();
+    }
+
+    @Test
+    void shouldKeepAWorkloadThatTheExportReplaces() throws IOException {
+        Files.writeString(outputDirectory.resolve("orders.csv"), "workload");
+
+        assertThat(runWex("history", "export", outputDirectory)).isZero();
+
+        assertThat(outputDirectory.resolve("orders.csv.1")).hasContent("workload");
+    }
+
+    @Test
+    void shouldFailIfAPartitionHasNoReadableJournal(@TempDir Path directory) throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n");
+        runWex(
+                "cluster",
+                "plan",
+                "--hosts",
+                hostsFile,
+                "--dir",
+                directory,
+                "--partitions",
+                2,
+                "--fix-shards",
+                0,
+                "--fix-sessions",
+                0);
+        Files.createDirectories(directory.resolve("data/replica-0-0"));
+
+        assertThat(runWex("check", "--dir", directory)).isOne();
+        assertThat(output.toString()).contains("no replica of partition 1 has a data directory");
+
+        Files.createDirectories(directory.resolve("data/replica-1-0"));
+
+        assertThat(runWex("check", "--dir", directory)).isOne();
+        assertThat(output.toString()).contains("partition 0 has no journal that is readable to its end");
     }
 
     private int runWex(Object... arguments) {

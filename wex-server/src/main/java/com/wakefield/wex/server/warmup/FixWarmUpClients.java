@@ -114,7 +114,7 @@ final class FixWarmUpClients implements WarmUpClients {
                 writer.addString(FIX44Tags.OrigClOrdID, target);
             }
             if (!isCancel) {
-                int price = listing.referencePrice();
+                int price = listing.getReferenceTickPrice();
                 writer.addPrice(FIX44Tags.Price, price + random.nextInt(8) * Prices.getTickSize(price));
                 writer.addInteger(FIX44Tags.OrderQty, 100L * random.nextInt(1, 9));
                 writer.addChar(FIX44Tags.OrdType, OrdTypeValues.Limit);

@@ -118,7 +118,7 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
 
     private void appendOrder(int orderIndex) {
         int listingIndex = orderIndex / 2 % symbols.length;
-        int referencePrice = config.listings().get(listingIndex).referencePrice();
+        int referencePrice = config.listings().get(listingIndex).getReferenceTickPrice();
         int priceOffset = random.nextInt(-2, LEVEL_COUNT) * Prices.getTickSize(referencePrice);
         boolean isBuy = orderIndex % 2 == 0;
         RequestEncoder request =

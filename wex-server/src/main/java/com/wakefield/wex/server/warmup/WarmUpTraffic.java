@@ -88,7 +88,7 @@ final class WarmUpTraffic implements WarmUpClients {
         long symbol = Symbols.encode(listing.symbol());
         Side side = drawSide();
         int level = random.nextInt(-2, LEVEL_COUNT);
-        int price = listing.referencePrice()
+        int price = listing.getReferenceTickPrice()
                 + (side == Side.BUY ? -level : level) * Prices.getTickSize(listing.referencePrice());
         session.enter(++orderId, symbol, side, drawQuantity(), price, level < -1 ? TimeInForce.IOC : TimeInForce.DAY);
         return new SentOrder(session, orderId, symbol, price);

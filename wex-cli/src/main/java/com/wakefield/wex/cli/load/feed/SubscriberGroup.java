@@ -30,6 +30,15 @@ public record SubscriberGroup(
         int stallHoldMs) {
     public static final int ALL_SYMBOLS = 0;
 
+    private static final List<String> COLUMNS = List.of(
+            "group",
+            "count",
+            "symbols",
+            "deep_percent",
+            "interval_ms",
+            "read_bytes_per_second",
+            "stall_ms",
+            "stall_hold_ms");
     private static final int MAX_COUNT = 1_000_000;
     private static final int MAX_STALL_MS = 30_000;
     private static final int MIN_READ_BYTES_PER_SECOND = 1_000;
@@ -51,6 +60,7 @@ public record SubscriberGroup(
     public static List<SubscriberGroup> readFile(Path file) {
         Map<String, SubscriberGroup> groups = new LinkedHashMap<>();
         try (CsvReader csv = CsvReader.open(file, "group", "count")) {
+            csv.rejectOtherColumns(COLUMNS);
             while (csv.nextRow()) {
                 SubscriberGroup group = readRow(csv);
                 if (groups.put(group.name, group) != null) {
