@@ -17,6 +17,14 @@ final class AuditTrail {
         return List.copyOf(records);
     }
 
+    int getRecordCount() {
+        return records.size();
+    }
+
+    AuditRecord getRecord(int index) {
+        return records.get(index);
+    }
+
     void addRecord(long timestampNs, Frame input) {
         AuditInputDecoder audit = input.decode(new AuditInputDecoder());
         records.add(new AuditRecord(audit.commandId(), timestampNs, audit.operatorName(), input.getPayloadText(audit)));

@@ -3,11 +3,9 @@ package com.wakefield.wex.partition;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
@@ -31,6 +29,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private final Sequencer sequencer;
     private final CommandService commandService;
     private final LinkServer linkServer;
+    private final MarketMonitor marketMonitor;
 
     /** Matches on {@code matcherExecutor}, which needs its own core to gain anything, or on the loop if it is null. */
     public ReplicaNode(
@@ -50,6 +49,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 new Listener());
         this.sequencer = new Sequencer(replica, config, partition);
         this.commandService = new CommandService(loop, replica, sequencer, config, partition);
+        this.marketMonitor = new MarketMonitor(loop, replica);
         this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
         replica.getDrainedStateMachine()
                 .getEngine()
@@ -66,8 +66,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
-        MarketStatus status = replica.getDrainedStateMachine().getEngine().getMarketStatus();
-        sink.addGauge("market_status", "1 for the partition's market status.", 1, "status", EnumNames.format(status));
+        marketMonitor.collectMetrics(sink);
     }
 
     @Override
@@ -82,6 +81,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
 
     private int doWork(long nowNs) {
         sequencer.finishEntry();
+        marketMonitor.recordNewCommands();
         return replica.doWork(nowNs) + linkServer.doWork(nowNs);
     }
 

@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.EventRecorder.Kind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -124,7 +125,7 @@ final class Election {
         } else {
             LOG.info("won the {} election of epoch {}", cold ? "cold" : "normal", state.getEpoch());
             cancel();
-            primaryRole.start();
+            startAsPrimary(cold ? Kind.COLD_ELECTION : Kind.FAILOVER);
         }
     }
 
@@ -156,10 +157,16 @@ final class Election {
         state.adoptEpoch(vote.epoch());
         if (elected) {
             LOG.info("took over as the primary of epoch {}", state.getEpoch());
-            primaryRole.start();
+            startAsPrimary(Kind.HANDOVER);
             // The vote doubles as a follow request, which saves a round trip before the first entry is saved.
             primaryRole.reconcileBackup(voter, voterEnd, false);
         }
+    }
+
+    private void startAsPrimary(Kind kind) {
+        primaryRole.start();
+        // Linking the + operator at its first use would delay the first entries by milliseconds.
+        loop.getEventRecorder().recordEvent(kind, "is the primary of epoch ".concat(Long.toString(state.getEpoch())));
     }
 
     private boolean hasLivePrimary() {

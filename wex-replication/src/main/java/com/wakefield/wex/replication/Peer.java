@@ -27,6 +27,7 @@ final class Peer {
     private final ReplicaOptions options;
     private @Nullable Connection connection;
     private @Nullable Status status;
+    private long lastKnownEndPosition;
     private long remoteSentNs;
     private long echoedNs;
     private long peakDelayNs;
@@ -85,6 +86,11 @@ final class Peer {
         return requireNonNull(status);
     }
 
+    /** Returns the end of the peer's journal at its last status, also after a disconnection, or 0 before the first. */
+    long getLastKnownEndPosition() {
+        return lastKnownEndPosition;
+    }
+
     boolean hasRole(ReplicaRole role) {
         return status != null && status.role() == role;
     }
@@ -127,6 +133,7 @@ final class Peer {
         long delayNs = nowNs - (echoedNs == 0 ? message.echoedNs() : echoedNs + 2 * options.getHeartbeatIntervalNs());
         peakDelayNs = Math.max(Math.min(delayNs, MAX_DELAY_SAMPLE_NS), peakDelayNs - peakDelayNs / DELAY_DECAY_DIVISOR);
         echoedNs = message.echoedNs();
+        lastKnownEndPosition = message.endPosition();
         status = new Status(
                 message.epoch(),
                 message.role(),

@@ -25,14 +25,12 @@ record ReplicaMetrics(ReplicaState state, PeerSet peerSet, Storage<?> storage) {
     private void collectBackupMetrics(MetricSink sink, long endPosition, long nowNs) {
         int copyCount = 1;
         for (Peer peer : peerSet.getPeers()) {
-            if (peer.hasAnswered()) {
-                sink.addGauge(
-                        "backup_lag_bytes",
-                        "The journal entries that a backup lacked at its last heartbeat. Only on a primary.",
-                        Math.max(0, endPosition - peer.getStatus().journalEnd().position()),
-                        "backup",
-                        Integer.toString(peer.getIndex()));
-            }
+            sink.addGauge(
+                    "backup_lag_bytes",
+                    "The journal entries that a backup lacked at its last heartbeat. Only on a primary.",
+                    Math.max(0, endPosition - peer.getLastKnownEndPosition()),
+                    "backup",
+                    Integer.toString(peer.getIndex()));
             if (peer.isAlive(nowNs) && peer.hasRole(ReplicaRole.BACKUP)) {
                 copyCount++;
             }

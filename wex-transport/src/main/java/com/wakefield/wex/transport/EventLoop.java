@@ -42,6 +42,7 @@ public final class EventLoop implements AutoCloseable {
     private final EndpointRedirects redirects = new EndpointRedirects();
 
     private @Nullable FrameCompressor compressor;
+    private EventRecorder eventRecorder = (kind, text) -> {};
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
@@ -108,6 +109,15 @@ public final class EventLoop implements AutoCloseable {
 
     public StageLatencies getStageLatencies() {
         return stageLatencies;
+    }
+
+    /** Returns the recorder of the day's events, which discards them until one is set. */
+    public EventRecorder getEventRecorder() {
+        return eventRecorder;
+    }
+
+    public void setEventRecorder(EventRecorder eventRecorder) {
+        this.eventRecorder = eventRecorder;
     }
 
     public EndpointRedirects getRedirects() {

@@ -15,6 +15,8 @@ public final class StageLatencies {
 
     /** The stages, in the order in which an order passes them. */
     public enum Stage {
+        /** Gateway: from a request's arrival until its answer, unless that is busy. It spans the next five stages. */
+        ORDER,
         /** Gateway or FIX gateway: the wait of an input that could not be forwarded at once. */
         QUEUE,
         /** Gateway: from forwarding an input until a replica has acknowledged it. Sampled. */

@@ -1,0 +1,68 @@
+package com.wakefield.wex.partition;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.partition.MarketOperations.AuditRecord;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.MetricSink;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Shows a partition's market to monitoring: its status and halts as metrics, and operators' commands as events. */
+final class MarketMonitor {
+    private final EventLoop loop;
+    private final Replica<PartitionState> replica;
+    private final List<String> haltedSymbols = new ArrayList<>();
+    private int recordedCommandCount;
+    /** Only commands halt symbols, so the pass over all books is repeated only after a command. */
+    private boolean haltedSymbolsOutdated;
+
+    MarketMonitor(EventLoop loop, Replica<PartitionState> replica) {
+        this.loop = loop;
+        this.replica = replica;
+    }
+
+    /** Records the commands that were applied since the previous call, each with the time of its journal entry. */
+    void recordNewCommands() {
+        AuditTrail auditTrail = replica.getStateMachine().getAuditTrail();
+        while (recordedCommandCount < auditTrail.getRecordCount()) {
+            recordCommand(auditTrail.getRecord(recordedCommandCount++));
+            haltedSymbolsOutdated = true;
+        }
+    }
+
+    void collectMetrics(MetricSink sink) {
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
+        String status = EnumNames.format(engine.getMarketStatus());
+        sink.addGauge("market_status", "1 for the partition's market status.", 1, "status", status);
+        recordNewCommands();
+        if (haltedSymbolsOutdated) {
+            haltedSymbolsOutdated = false;
+            haltedSymbols.clear();
+            for (OrderBook book : engine.getBooks()) {
+                if (book.isHalted()) {
+                    haltedSymbols.add(Symbols.decode(book.getSymbol()));
+                }
+            }
+        }
+        for (String symbol : haltedSymbols) {
+            sink.addGauge("symbol_halted", "1 for each symbol that has a halt of its own.", 1, "symbol", symbol);
+        }
+    }
+
+    /** The commands that a primary journals by itself at the start of a day have no operator. */
+    private void recordCommand(AuditRecord command) {
+        if (!command.operator().isEmpty()) {
+            loop.getEventRecorder()
+                    .recordSharedEvent(
+                            Kind.COMMAND,
+                            Long.toString(command.commandId()),
+                            command.timestampNs(),
+                            String.join(", by ", command.text(), command.operator()));
+        }
+    }
+}
