@@ -1,5 +1,7 @@
 package com.wakefield.wex.config;
 
+import java.time.ZoneId;
+
 /**
  * The tunable values of the cluster file. Each component is an optional key of its settings table, in snake case.
  *
@@ -11,6 +13,7 @@ package com.wakefield.wex.config;
  * @param reservedOrders the resting orders for which each matcher allocates memory at start, rather than while trading
  * @param warmUp whether nodes compile their code at start, on hosts that have the cores for it
  * @param feedIntervalMs how often a publisher passes each changed book to the relay tree
+ * @param timeZone the exchange's, for times of day such as those of ITCH
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
@@ -21,12 +24,22 @@ public record ClusterSettings(
         int maxSweepOrders,
         int reservedOrders,
         boolean warmUp,
-        int feedIntervalMs) {
+        int feedIntervalMs,
+        ZoneId timeZone) {
     /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
     private static final int MAX_FEED_INTERVAL_MS = 250;
 
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
-            false, ReplyPolicy.ONE_BACKUP, 1L << 30, 4_000_000, 5_000_000, 25_000, 1_500_000, true, 10);
+            false,
+            ReplyPolicy.ONE_BACKUP,
+            1L << 30,
+            4_000_000,
+            5_000_000,
+            25_000,
+            1_500_000,
+            true,
+            10,
+            ZoneId.of("America/New_York"));
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);

@@ -2,6 +2,8 @@ package com.wakefield.wex.config;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -55,10 +57,16 @@ public final class SettingsTable {
         Map<String, Object> defaults = getValues(ClusterSettings.DEFAULTS);
         StringBuilder text = new StringBuilder();
         getValues(settings).forEach((key, value) -> {
-            Object literal = value instanceof Enum<?> constant ? "\"" + EnumNames.format(constant) + "\"" : value;
-            text.append(value.equals(defaults.get(key)) ? "# " : "").append(key + " = " + literal + "\n");
+            text.append(value.equals(defaults.get(key)) ? "# " : "").append(key + " = " + formatValue(value) + "\n");
         });
         return text.toString();
+    }
+
+    private static String formatValue(Object value) {
+        if (value instanceof Enum<?> constant) {
+            return "\"" + EnumNames.format(constant) + "\"";
+        }
+        return value instanceof ZoneId ? "\"" + value + "\"" : value.toString();
     }
 
     private static Object parseValue(String text, Object oldValue) {
@@ -70,6 +78,13 @@ public final class SettingsTable {
                 throw new IllegalArgumentException("'" + text + "' must be true or false");
             }
             return Boolean.valueOf(text);
+        }
+        if (oldValue instanceof ZoneId) {
+            try {
+                return ZoneId.of(text);
+            } catch (DateTimeException e) {
+                throw new IllegalArgumentException("'" + text + "' must be a time zone such as " + oldValue, e);
+            }
         }
         if (oldValue instanceof Integer) {
             return Integer.valueOf(text);

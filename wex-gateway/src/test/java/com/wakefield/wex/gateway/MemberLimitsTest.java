@@ -39,7 +39,8 @@ class MemberLimitsTest {
                     ClusterSettings.DEFAULTS.maxSweepOrders(),
                     0,
                     false,
-                    ClusterSettings.DEFAULTS.feedIntervalMs()),
+                    ClusterSettings.DEFAULTS.feedIntervalMs(),
+                    ClusterSettings.DEFAULTS.timeZone()),
             MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);

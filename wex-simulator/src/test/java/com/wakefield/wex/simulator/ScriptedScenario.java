@@ -49,7 +49,8 @@ abstract class ScriptedScenario {
                 ClusterSettings.DEFAULTS.maxSweepOrders(),
                 0,
                 false,
-                ClusterSettings.DEFAULTS.feedIntervalMs());
+                ClusterSettings.DEFAULTS.feedIntervalMs(),
+                ClusterSettings.DEFAULTS.timeZone());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         exchange = new SimulatedExchange(
                 simulation, new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false));
