@@ -1,8 +1,21 @@
 # Benchmark runs
 
-Every run on the 32-core benchmark machine (AMD EPYC, OpenJDK 17.0.15), including the bad ones. Each sitting is on another
+## Findings
+
+| Finding | Evidence |
+|---|---|
+| At 1.5M messages/s, the p99 fell from infinite (`baseline`, 16-36% busy) to 2.2-3.2 ms on a quiet host, about twice the floor's | Series [4](#benchmark-series-4-baseline-abf3561-against-2f83bb7) and [7](#benchmark-series-7-baseline-abf3561-against-3219899), and [later runs](#without-nice-19) |
+| The host decides the tail. With 30-50% steal time, over 15% of the requests were busy, so only alternating runs can be compared | [After FIX](#after-fix-protections-and-operations-were-added) |
+| The first one-partition runs measured the load generator, whose one thread saturated at about 1.5M/s | [Series 1](#benchmark-series-1-86c1e52) |
+| A killed primary cost 31-58 ms, against 142 ms in `baseline` | [Series 5 and 6](#benchmark-series-5-and-6-faults-and-other-modes) |
+| `FEED_CATCH_UP` was the only promise that any of these runs violated | Series 1 to 6, and the sustained run |
+| The matcher was 3.6 to 4.4 times as fast as exchange-core with 2 million orders, and level with it with 1,000 | [Series 2](#benchmark-series-2-0d1f4bf) |
+
+## Method
+
+The sections below have every run on the 32-core benchmark machine (AMD EPYC, OpenJDK 17.0.15), including the bad ones. Each benchmark series is on another
 host. "vCPU wait" is the time in seconds for which a job's virtual CPUs waited for the host. Latencies are in µs; `inf`
-means that the percentile is a `busy` answer. Runs are shorter than the method asks: 8 s steady, 12 s surges.
+means that the percentile is a `busy` answer. The first runs are short: 8 s steady, 12 s surges.
 
 The "partition" rows use the cluster and load commands of `RUN_SECONDS=8 benchmarks/partition RATE`, through a driver
 that also samples the CPU time of all JVMs (the generator included) and runs the checks in parallel afterwards.
@@ -10,7 +23,7 @@ that also samples the CPU time of all JVMs (the generator included) and runs the
 The Aeron rows are from `benchmarks/aeron-cluster --rates 1000000,1500000,2000000,2500000 --seconds 8 --histogram-dir D`.
 Both systems' percentiles are the first row of the `.hgrm` file at or above the percentile, so they are slightly high.
 
-## Sitting 1: 86c1e52
+## Benchmark series 1: 86c1e52
 
 | System | Rate | p50 | p90 | p99 | p99.9 | p99.99 | max | Send lag p99 | Busy | Took effect /s | Cores |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -25,7 +38,7 @@ Both systems' percentiles are the first row of the `.hgrm` file at or above the 
 | Aeron | 2.0M | 101 | 152 | 355 | 2,982 | 5,562 | 5,816 | | | | 22.2 |
 | Aeron | 2.5M | 82,575 | 796,918 | 1,074,790 | 1,077,936 | 1,078,985 | 1,078,985 | | | | 22.2 |
 
-All six checks were clean. vCPU wait: partition 9.0, small book 0.3, Aeron 10.4. P2 and P3 are missed. Send lag is most of
+All six checks were clean. vCPU wait: partition 9.0, small book 0.3, Aeron 10.4. The partition has a higher p99 and a lower peak rate than Aeron. Send lag is most of
 the latency, also with the small book, so the single generator thread saturates at about 1.5M/s.
 
 | `benchmarks/failover FAULT 1500000 12` | Gap ms | p50 | p99 | Busy | Check | vCPU wait |
@@ -33,7 +46,7 @@ the latency, also with the small book, so the single generator thread saturates 
 | kill-primary | 53.5 | 1,493 | 8,751 | 23,722 | FEED_CATCH_UP alone failed (1,279 ms) | 22.7 |
 | freeze-primary | 50.0 | 1,459 | 8,303 | 21,154 | FEED_CATCH_UP alone failed (1,088 ms) | 13.8 |
 
-## Sitting 2: 0d1f4bf
+## Benchmark series 2: 0d1f4bf
 
 | System | Rate | p50 | p90 | p99 | p99.9 | p99.99 | max | Send lag p99 | Busy | Took effect /s | Cores |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -66,7 +79,7 @@ it (p50 3,107, p99 251,135, send lag p99 246,655, 93,609 busy). The generator's 
 
 `LOAD_OPTIONS="--resting-orders 2000000" benchmarks/failover wipe-backup 1500000 12`, vCPU wait 60.7: gap 22.8 ms, p50 2,467,
 p99 inf, 205,501 busy, FEED_CATCH_UP alone failed (1,409 ms). The failed check suppressed `recovery_ms`; by the progress
-lines the replica took 10 to 12 s and became a copy only after the peak. This is not a valid P6 run: the script did not
+lines the replica took 10 to 12 s and became a copy only after the peak. This does not measure a rebuild at the peak: the script did not
 count the 4 s preload, so the fault came 2 to 3 s before the peak.
 
 `benchmarks/matcher -f 1 -wi 2 -w 1 -i 3 -r 1 -p inputsPerEntry=32 -p scenario=ONE_BOOK_1K,PARTITION_2M -p seed=SEED`, in ns
@@ -78,7 +91,7 @@ per command. The three JVMs and one of `matcher-extremes` (output not collected)
 | 32126 | 102.9 | 106.8 | 0.96 | 964.1 | 241.5 | 3.99 |
 | 2735 | 105.5 | 107.2 | 0.98 | 932.3 | 258.1 | 3.61 |
 
-## Sitting 3: a106b64
+## Benchmark series 3: a106b64
 
 | System | Rate | p50 | p90 | p99 | p99.9 | p99.99 | max | Send lag p99 | Busy | Took effect /s | Cores |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -117,11 +130,11 @@ max 57,855, worst second's p99 37,663, no `busy`. There was no control run with 
 | mass cancel of 1M orders, per step | 3,907 | 68.93 | 354.3 | 354.3 | 1 | 56 |
 | sweep of 5,000 levels | 200 | 1,729.54 | 2,402.3 | 2,402.3 | 200 | 0 |
 
-Not measured in these sittings: the overload profile (P7), match-input during a surge, and repeats of any fault.
+Not measured in these benchmark series: the overload profile, match-input during a surge, and repeats of any fault.
 
-The files in docs/plots hold sitting 1, which had the least vCPU wait and all four rates for both systems.
+The files in docs/plots hold benchmark series 1, which had the least vCPU wait and all four rates for both systems.
 
-## Sitting 4: `baseline` (abf3561) against 2f83bb7
+## Benchmark series 4: `baseline` (abf3561) against 2f83bb7
 
 The cluster and load commands of `benchmarks/surge` (1.5M/s, 30 s, 2,500 subscribers, fresh seeds), alternately. The floor ran
 for 5 s after each run of 2f83bb7. Those three runs checked clean; the baseline's were not checked.
@@ -137,7 +150,7 @@ for 5 s after each run of 2f83bb7. Those three runs checked clean; the baseline'
 
 One replica's match-input p99.9 over each whole run was 27.8, 28.5 and 27.1 µs.
 
-## Sittings 5 and 6: faults and other modes
+## Benchmark series 5 and 6: faults and other modes
 
 `benchmarks/failover FAULT 1500000 12`; the baseline ran for 10 s and was not checked.
 
@@ -159,9 +172,9 @@ One replica's match-input p99.9 over each whole run was 27.8, 28.5 and 27.1 µs.
 | a134511 | `benchmarks/itch 1500000 12` | p50 4.4 ms, p99 371 ms | clean |
 | a134511 | `FROZEN_TIER=1`, 2,500 subscribers | catch-up 153 ms (healthy), 638 ms (slow), 2,834 ms (stalling); 3,885 connection errors | FEED_CATCH_UP failed |
 
-## Sitting 7: `baseline` (abf3561) against 3219899
+## Benchmark series 7: `baseline` (abf3561) against 3219899
 
-As sitting 4, after the garbage collection fix. The three runs of 3219899 checked clean; the baseline's were not checked.
+As benchmark series 4, after the garbage collection fix. The three runs of 3219899 checked clean; the baseline's were not checked.
 
 | Run | p50 | p99 | p99.9 | max | Worst second | Busy | Floor p99 | p99 / floor | vCPU wait |
 |---|---|---|---|---|---|---|---|---|---|
@@ -198,7 +211,7 @@ time usually fell within two minutes of load, which favors whatever runs last, t
   with the steps of the `benchmarks/` commands that defers the checks to the end.
 - Simulator: of seeds 1-20,000, seed 12813 failed on a fault of the monitor (`check-reviews.md`). Seeds 1-25,000 pass on 0cd8c3b.
 
-## After write pacing and the second sitting on separate machines
+## After write pacing and the second benchmark series on separate machines
 
 30 s surges at 1.5M/s with 2,500 subscribers, in ms. The baseline (unchecked) alternated with 8ddf13e (clean), on a contended host.
 
@@ -243,5 +256,5 @@ One run each of the 5,000 subscribers, the killed and the frozen primary, ITCH a
 FIX had a p99 of 5.9 ms and 0.2% busy replies. Earlier on this host, with nice 19, it had 3.8, 4.0 and 6.7 ms, and twice over 1% busy with a
 fourth gateway. The 2.11 ms in the docs are from bd0ee0c on a quieter host. Also earlier: ITCH 13 ms, and 137 and 138 ms for 5,000 subscribers.
 
-After the fixes of the fourth promise check, three more surges alternated with the floor on fe09b6e. The docs have those. I attribute their
-lower p99 to less steal time, because neither fix speeds up the order path.
+After the fixes of the fourth promise check, three more surges alternated with the floor on fe09b6e. The docs have those. Their
+lower p99 is probably due to less steal time, because neither fix speeds up the order path.

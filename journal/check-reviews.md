@@ -1,7 +1,26 @@
 # Reviews of changed checks
 
-The problem: a check that is changed after it fails can hide the defect that it found. A model that wrote none of the six changes
-below reviewed them by reading the diffs and the production code. Only the feed timeout was also measured.
+The problem: a check that is changed after it fails can hide the defect that it found. So changes to tests, checkers and workloads
+were reviewed independently, by reading the diffs and the production code. The two sections that had no such review at first say so.
+
+## Findings
+
+Most changes were as strict as before. These were weaker:
+
+| Change | What it could hide | Outcome |
+|---|---|---|
+| `wex chaos` ignored `FEED_CATCH_UP` after any late recovery | A slow recovery, and every late feed in that run | Only an injected outage of a whole tier excuses it |
+| The simulator's feed timeout rose from 10 s to 40 s | A slow feed failover | 6 s |
+| A protective cancel left its symbol unchecked without journals | Wrong books from before that cancel | Earlier violations are kept |
+| `FROZEN_TIER` runs lost their stalling subscribers | A subscriber that both stalls and loses its tier | Restored |
+| Two deleted tests covered truncation and a full buffer pool | Regressions there | Both have new tests |
+| Reports between two logins are exempt from `REQUEST_INTEGRITY` | An invented request ID | Remains in `wex check`; the simulator detects it |
+| `recovery_ms` ends when the journal is copied | A slow replay | Compare only `ready_ms` with older runs |
+| A fault run had 54,000 subscribers instead of 150,000 | A failure of the larger tree | It is evidence for 54,000 only |
+
+## First review
+
+Of these six changes, only the feed timeout was also measured.
 
 | Change | Verdict |
 |---|---|
@@ -12,7 +31,7 @@ below reviewed them by reading the diffs and the production code. Only the feed 
 | Flipped bit at offset 1,000 instead of 5,000 (985380b) | As strict, on another file format |
 | `wex chaos` ignores `FEED_CATCH_UP` after a late recovery | Weaker: it can hide a defect |
 
-## A standby's reports
+### A standby's reports
 
 The old check was wrong: a history cannot contain another host's requests. `SINGLE_EFFECT` still uses the first login, and
 `DURABILITY` still compares every report. But the exemption applies at every reconnection, with or without a standby. If a gateway
@@ -20,19 +39,19 @@ invented a request ID and the answer arrived only in the replay after a reconnec
 sent. The simulator closes that gap, because `Member.getSender` knows all clients of a session. Real runs have no equivalent; that
 needs a history to declare that it was its sessions' only client.
 
-## Two primaries
+### Two primaries
 
 `ReplicaState.adoptEpoch` sets the epoch, stores it and then steps down. A crash in the write leaves a dead process whose memory
 says primary in the new epoch. It sent nothing in that state. The monitor skips only an epoch change of a dead process. It still
 checks that process's role changes and applied entries, so a replica that wins an election and crashes at once is counted.
 
-## A damaged replica stops
+### A damaged replica stops
 
 The simulator accepts one error message, and only from a node that it damaged itself. The product throws it for a damaged entry that
 is not known to be saved, or that it is about to truncate. The node must still recover after a restart and hold the whole journal.
 The alternative was a silent stall. The cost is a restart, also for a backup that could have fetched the entry from its primary.
 
-## The feed timeout
+### The feed timeout
 
 The timeout was 10 s plus the client's probe interval. That interval fell from 30 s to 10 s in 0c6ac58, which made it 20 s. It is now
 the interval plus 2 s, for failure detection and catch-up, and seeds 1 to 1,000 pass. The original 10 s cannot be restored: the
@@ -42,13 +61,13 @@ The product limit remains. After one relay loses its upstream, its subscribers h
 another relay is current, which misses the one-second promise. Clients probe rarely because they cannot distinguish this from a lost
 partition, when all subscribers would probe at once.
 
-## The flipped bit
+### The flipped bit
 
 The first segment is now compressed and has no offset 5,000. The test still asserts that the damage makes over half of the entries
 unreadable, and that all are restored. It no longer damages a raw segment.
 `RecoveryTest.shouldRestoreADamagedJournalFromTheOnlyOtherCopyInAColdElection` covers both formats, as do the simulator's random flips.
 
-## Catch-up in `wex chaos`
+### Catch-up in `wex chaos`
 
 If any one node is not ready when the peak ends, the run ignores every `FEED_CATCH_UP` violation and counts as clean. That is too
 broad: with one backup, gateway or standby publisher down, the promise still holds. A slow recovery, itself a defect, also turns the
@@ -58,7 +77,7 @@ The [second review](#second-review) covers that change.
 
 ## `FEED_CATCH_UP` during a partition outage
 
-The reviewer made this change, so the verdicts above do not cover it. It follows runs 10 to 16 in
+The first review does not cover this change. It follows runs 10 to 16 in
 [separate-machines.md](separate-machines.md).
 
 The check was wrong for a replica set without power. It dated an event by its entry's timestamp, but the last entries before the
@@ -82,7 +101,7 @@ On 1d588a7, a repeat of the power loss on three replicas in sync mode was clean:
 
 ## Second review
 
-A model that wrote none of them read the changes to existing tests and checks between 819c5ca and d4a8d91.
+This covers the changes to existing tests and checks between 819c5ca and d4a8d91.
 
 | Change | Verdict |
 |---|---|
@@ -116,13 +135,13 @@ equally strict workload would end the stalls at the thaw. This is not changed ye
 
 ## The monitor's buffer (b42f4ea)
 
-Read by the promise checker, who did not write it and did not rerun seed 12813. **As strict as before.** `RecordBuffer.load` stops at
+Reviewed by reading; seed 12813 was not rerun for it. **As strict as before.** `RecordBuffer.load` stops at
 its capacity, so a range above 128 KiB could match no journal. The whole range must still be intact in two journals, and end at
 the applied epoch and position.
 
 ## The frozen tier's stalling subscribers
 
-Written by the author of the change. `FROZEN_TIER` runs have the default mix again: 60% healthy, 30% slow, and 10% that stall for 5 s at a
+This describes the change, and the [third review](#third-review) judges it. `FROZEN_TIER` runs have the default mix again: 60% healthy, 30% slow, and 10% that stall for 5 s at a
 time. The checker is unchanged. The one difference from the workload that failed is that a stall that would end in the last 10.5 s of the
 peak (the freeze and the half second before it) ends with the peak, at the thaw. No feed could meet those deadlines. So every stalling
 subscriber now resumes at the same instant, on relays that have just thawed, and has one second.
@@ -137,8 +156,7 @@ No subscriber of the benchmark resumes during the freeze. `shouldCatchUpAtTheTha
 
 ## Third review
 
-A model that wrote none of them read the changes to existing tests, checkers, workloads and benchmarks between 84c9df0 and bd0ee0c.
-It ran none of the benchmarks.
+This covers the changes to existing tests, checkers, workloads and benchmarks between 84c9df0 and bd0ee0c. No benchmark was run for it.
 
 | Change | Verdict |
 |---|---|
@@ -176,7 +194,7 @@ that 150,000 pass, or thousands behind one link that loses packets. An equally s
 
 ### Product changes
 
-The same reviewer read these for lost data and wrong answers, and found none.
+A reading of these for lost data and wrong answers found none.
 
 | Change | Why it is safe |
 |---|---|

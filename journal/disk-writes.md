@@ -38,7 +38,7 @@ A C program first: three processes each append 6 kB at 45 MB/s and sync every 9 
 | `fallocate`, read backward | 6.0-6.1 | 44-50 | 853-1,943 | 1.1-1.4 | 782 |
 
 The device column includes others' writes, so only its lowest values mean much. `fallocate` is no better than a sparse file.
-I took 50 µs as harmless and built the sparse version (the commit "Create journal segments as sparse files"). The cluster disagreed.
+50 µs seemed harmless, so the sparse version was built (the commit "Create journal segments as sparse files"). The cluster disagreed.
 Runs of 10 s, alternating with the old code; a slow append is one over 0.5 ms, from JFR, summed over the replicas:
 
 | Next segment | p99, ms | Slow appends |

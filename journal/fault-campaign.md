@@ -18,8 +18,8 @@ none is fixed: six simulator seeds, one of 239 chaos runs, and power loss on eve
 | 0b93ff8 | 1 to 100,000 | 12 s | **6**, the same |
 
 Seeds 35541, 45846, 65092, 72225, 74937 and 80369 fail with `not showing the true books within 12000 ms`. 4faa6c0 had tightened
-that limit. With only the limit set back to 20 s, all six pass on 0b93ff8: the books are current after 12.05 to 12.8 s. I left
-the limit at 12 s, because the delay is the product's.
+that limit. With only the limit set back to 20 s, all six pass on 0b93ff8: the books are current after 12.05 to 12.8 s. The limit
+stayed at 12 s, because the delay is the product's.
 
 In each seed one relay or publisher loses power and restarts, and its alternative then fails for good. `FeedConnector` keeps the
 silent connection to the restarted server, and skips that server in its attempts, so it tries only the failed one and its backoff
@@ -45,9 +45,9 @@ and 218 rolled-back disks. They hit replicas 1,147 times, publishers 1,094, gate
 - **These are not random faults at the full surge.** "Sent per second" is the median run's mean over seconds 6 to 15. At 375,000
   the VMs were saturated, and the generator fell behind by 9 s in the median run on 71640b6, and by 40 s in a 60 s run.
 - `FEED_CATCH_UP` was judged in only 59 runs. In the others, nodes were still recovering when load eased.
-- The gap is a run's longest time without an acknowledgement on one partition. I read the faults of 13 runs with a gap over 3 s.
+- The gap is a run's longest time without an acknowledgement on one partition. The faults of 13 runs with a gap over 3 s were read.
   Twelve had two replicas of a partition, or both gateways, restarting at once. Seed 2106 (3,234 ms) had neither and is
-  unexplained. I did not examine the two longest gaps.
+  unexplained. The two longest gaps were not examined.
 
 ## Named scenarios
 
@@ -66,10 +66,10 @@ A retry storm leaves a majority and a gateway running, so 3.6 s was suspicious. 
 2.7 s, three at 150,000/s gave 97 to 147 ms, and twenty other seeds on fb1292f gave 113 to 1,971 ms. (Three repeats of random
 seed 1703, started for the same suspicion, were clean; that seed kills both gateways.)
 
-I first suspected the election, wrongly: it ended before the frozen primaries were killed, and the gateway knew the result within
+The election was the first suspect, wrongly: it ended before the frozen primaries were killed, and the gateway knew the result within
 25 ms. Saturation is one cause: the VM was mostly under 2% idle while the killed nodes restarted. The other was in `ReportSender`,
 which sent replays only below 128 KiB of pending output, but live reports up to 4 MiB. A stream that is behind discards live
-reports until its replay arrives. I alternated the two limits on fb1292f, with the same VM and seed in each of 20 pairs:
+reports until its replay arrives. The two limits alternated on fb1292f, with the same VM and seed in each of 20 pairs:
 
 | Replay limit | Gap ms: least | Median | Longest |
 |---|---|---|---|
@@ -83,7 +83,7 @@ The higher limit won 17 pairs. The median count of busy replies did not change.
 One of those runs (128 KiB, seed 2180) violated `FEED_CATCH_UP` 466 times: slow subscribers needed 1,729 ms. All four threads of
 the load process, sessions and subscribers alike, recorded nothing for the same 1.3 s, starting 0.2 s after load eased. The VM was
 34 to 61% idle then, and no subscriber reported a stale book. So the load process itself paused across the deadline. Garbage
-collection of its large backlog is the likely reason, but there was no GC log. I did not run that seed again.
+collection of its large backlog is the likely reason, but there was no GC log. That seed was not run again.
 
 ## Reply policies on separate machines
 

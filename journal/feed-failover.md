@@ -9,7 +9,7 @@ all publishers restarted.
 
 | Cause | Change |
 |---|---|
-| Publishers and relays ran near a full core, so a backlog outlasted the peak. I inferred this, and did not reproduce the old runs | See [feed-latency.md](feed-latency.md) |
+| Publishers and relays ran near a full core, so a backlog outlasted the peak. This is inferred: the old runs were not reproduced | See [feed-latency.md](feed-latency.md) |
 | A publisher left a replica only after 600 ms of silence, and never left one that lagged | Every replica sends its saved position each 50 ms. The follower ranks them by it, and measures its own lag against the highest |
 | The load's stalling subscribers added their 5 s stall to the silence timeout | `FeedClient.setReadEnabled` suspends the timeout instead |
 | 750 ms of silence and 200 ms of backoff | 400 and 50 ms. Heartbeats are timed from the last write, so a server is silent for 300 ms at most at the same cost |
@@ -24,7 +24,7 @@ for 2.5 s each and then killed an edge relay. It checked clean, with a catch-up 
 
 ## The 1.3 s catch-up on separate machines
 
-The fault run of [large-clusters.md](large-clusters.md) had 40 violations, which I first attributed to a tier 2 relay that failed 4 s
+The fault run of [large-clusters.md](large-clusters.md) had 40 violations, which were first attributed to a tier 2 relay that failed 4 s
 after the edge relay. The run's logs refute that:
 
 - The three named subscribers' next relays were 19, 22 and 26. The relays that lost their parent were 4, 11, 18 and 25, and they
@@ -60,7 +60,7 @@ which need a socket each. So a next relay that is frozen, whose kernel still con
 ## The faster failover caused a congestion collapse
 
 Three runs with 250,000 subscribers failed after the changes above ([large-clusters.md](large-clusters.md)). To reproduce that on one
-machine, I ran 7,000 subscribers at 250 ms in a network namespace, and dropped their packets with nftables.
+machine, 7,000 subscribers ran at 250 ms in a network namespace, and nftables dropped their packets.
 
 Random loss of 1% or 3% was harmless: 45 to 270 connections a second at the peak, and a clean check. A limit on the packet rate was not.
 At that interval one retransmission is a silence of 450 ms, and a reconnection takes about 18 packets (an estimate), so each drop can cause more drops.
@@ -77,9 +77,9 @@ The subscribers need 83,000 packets/s. One run per cell; the rates are those of 
 So the 400 ms were a regression. Books still become stale at 400 ms, and a subscriber that resumes reading still leaves after 133 ms.
 At 100 ms, 3,500 subscribers recovered from an outage of 0.3 s with either version. Their staleness p99 was 1.4 and 1.1 s before, 2.6 s
 without the doubling and 1.1 s with it. Three clusters shared the machine in all these runs. With 110,000 packets/s and an outage of 0.3 s,
-the version without the doubling had 5 violations that I did not trace, and the other four none.
+the version without the doubling had 5 violations that were not traced, and the other four none.
 
-The cost is that a subscriber at 250 ms leaves a silent relay after up to 750 ms again. I froze one of three relays about 0.1 s before and
+The cost is that a subscriber at 250 ms leaves a silent relay after up to 750 ms again. One of three relays was frozen about 0.1 s before and
 after the end of the peak, on 8 CPUs. Five of these six runs violated `FEED_CATCH_UP`; the first of the first row was clean.
 
 | Extra wait | Healthy catch-up, ms | Slow readers' | Staleness p99 after an outage of 0.3 s at 90,000 packets/s |
@@ -88,7 +88,7 @@ after the end of the peak, on 8 CPUs. Five of these six runs violated `FEED_CATC
 | 100 ms at the first silence | 897, 890 | 1,331, 1,206 | 2,198 ms; 25 violations |
 | **300 ms** | 876, 1,028 | 1,214, 1,431 | 776 ms; 56 violations |
 
-A failure must hit the one second of catch-up to matter, while a collapse lasts, so I kept the wait. Below the demand no variant keeps the promise, and after an
+A failure must hit the one second of catch-up to matter, while a collapse lasts, so the wait stays. Below the demand no variant keeps the promise, and after an
 outage of a second recovery takes 6 s. The 250,000 subscribers were not run again, so that this was their only problem is an inference.
 
 ## Not fixed
@@ -100,7 +100,7 @@ replica could show an unsaved entry.
 The only publisher, killed after 715 MB of journal at 750,000/s and restarted at once, was current after 13.1 s: 2.7 s to start the
 command and the JVM, 4.5 s of warm-up and 5.8 s of replay. It now skips the warm-up if no other publisher listens, and took 8.6 s (one
 run each). The start alone exceeds the limit. A short run replays its whole journal only because the first checkpoint comes after 1 GiB.
-A replica's snapshot is no newer, and lacks the ITCH messages. I kept the interval, because each checkpoint of a large state reads the
+A replica's snapshot is no newer, and lacks the ITCH messages. The interval stays, because each checkpoint of a large state reads the
 journal from a backup a second time.
 
 Subscribers of a frozen tier keep trying the other frozen relays: about six timed-out attempts each in ten seconds. They cannot know that

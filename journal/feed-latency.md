@@ -13,7 +13,7 @@ phases whose rounds take up to 16 ms, exceed that by themselves.
 A loop that only writes 730 bytes to each of 5,000 loopback sockets every 100 ms takes 8.5 µs a write (9.3 with 1,250 sockets, 8.3 with
 IPv4-only sockets). The default mix needs about 45,000 writes a second, so the floor is 38% of a core.
 
-| Share of a relay's core, 5,000 subscribers, sitting 2 | % |
+| Share of a relay's core, 5,000 subscribers, benchmark series 2 | % |
 |---|---|
 | `write` (about 11 µs each), and the JDK around it | 54 |
 | Pongs: `epoll`, `read`, credit | 12 |
@@ -41,7 +41,7 @@ before each round needs a round trip per tier. A matcher without reports was not
 
 - Under overload, heartbeats took half of a relay's writes, which made it later still. An overdue round now replaces the heartbeat.
 - Branch-free varints left `VarintCursor.write` at 5% of the samples, from 6%.
-- Feed threads waited for a CPU 20-40% of the time. I took that for the kernel stacking them on one CPU, and pinned each to a shared CPU of
+- Feed threads waited for a CPU 20-40% of the time. That looked like the kernel stacking them on one CPU, so each was pinned to a shared CPU of
   its own. The relays' wait fell from 24-31% to 14% in a machine's first run, and from 12% to 10% in its second, but the subscriber
   threads' hardly changed. The host's noise differed between those runs, so the gain is not established.
 - A version without an event carried the time of the previous event, which showed as catch-up times of 1.1 to 1.9 s after a thaw whose
@@ -51,9 +51,9 @@ before each round needs a round trip per tier. A matcher without reports was not
 ## Runs
 
 32 virtual cores, JDK 17, two partitions, a surge to 1.5M/s, single runs. "Wait" is the seconds that the virtual CPUs waited for the host
-during the run. The first run of a sitting also touches fresh memory. Times are in ms.
+during the run. The first run of a benchmark series also touches fresh memory. Times are in ms.
 
-| Sitting | Run | Seconds | Wait | Staleness p50 / p99 | Catch-up | Relay CPU | ITCH p50 / p99 | Ack p99 | Check |
+| Series | Run | Seconds | Wait | Staleness p50 / p99 | Catch-up | Relay CPU | ITCH p50 / p99 | Ack p99 | Check |
 |---|---|---|---|---|---|---|---|---|---|
 | 1 | 2,500 on two relays | 20 | 17 | 112 / 368 | 623 | 40% | | 12.5 | |
 | 1 | 5,000 on one | 20 | 3 | 119 / 158 | 641 | 97% | | 2.35 | |
@@ -83,12 +83,12 @@ during the run. The first run of a sitting also touches fresh memory. Times are 
 The five violations that the failed frozen-tier check printed are of a stalled subscriber that resumed while no relay ran. The
 benchmark has had no stalling subscribers since; see [feed-failover.md](feed-failover.md).
 
-In the quiet 2,500-subscriber run of sitting 3, an entry was matched at the publisher 0.9 ms after its timestamp (p99 4), and a relay had
+In the quiet 2,500-subscriber run of benchmark series 3, an entry was matched at the publisher 0.9 ms after its timestamp (p99 4), and a relay had
 it after 11 ms (p99 18, maximum 32). Publishers took 44-56% of a core on average, actives and standbys together.
 
 ## Bursts of late books
 
-The timeline of sitting 5 shows late books in bursts 1.45 s apart, in each of which the subscriber thread handles no update for 10 to 30 ms.
+The timeline of benchmark series 5 shows late books in bursts 1.45 s apart, in each of which the subscriber thread handles no update for 10 to 30 ms.
 That is the time in which a partition fills a 64 MiB journal segment. The likely cause is the six replicas' background work for a new
 segment on the shared CPUs. `perf sched` later confirmed it: the longest waits of the publisher, the relay and the subscriber threads,
 6 to 13 ms each, were behind `journal-preallocator` and the C2 compilers.
@@ -103,12 +103,12 @@ relay and 20 s. Each pair of rows ran alternately. Times are in ms.
 | None | 1,250 | 114, 114 | 4.0, 5.2 |
 | `SCHED_IDLE` for nearly all threads but the loops | 1,250 | 113, 115 | 3.3, 3.5 |
 
-I chose nice 19 for the threads that no request waits for, as an idle-class thread could be starved while it holds a lock. The
+Nice 19 was chosen for the threads that no request waits for, as an idle-class thread could be starved while it holds a lock. The
 acknowledgements' p99 did not rise: 0.9 to 1.9 ms without it, and 0.6 to 0.8 with it. Nice 19 was starved in the same way, and
 [is gone again](order-path-latency.md#priority-inversion).
 
 The benchmark's ITCH readers also added delay. In one run they reported a maximum of 162 ms, while the publisher's own was under 25 ms.
-They first recorded a value when the peak began, so I infer a recompilation. They now record from the start, in all rows above. The two
+They first recorded a value when the peak began, which suggests a recompilation. They now record from the start, in all rows above. The two
 runs before that, with 1,250 subscribers and a profiler attached, had a p99 of 10.8 and 43.6 ms.
 
 ## 5,000 subscribers on one core
@@ -123,13 +123,13 @@ books take 18%, and applying differences 6%. Slow readers are 30% of the subscri
 | **And do not answer its pongs with a write** | 43,700, 44,600 | 95, 90% | 109, 107 | 166, 151 |
 
 The median shows that the relay kept up in these runs. The p99 is still a miss on this busy host, and the last step's gain shows only in the
-writes. Dropping the heartbeats alone changed nothing measurable; I kept it because a subscriber whose pongs are lost now fails over.
+writes. Dropping the heartbeats alone changed nothing measurable; the change stays because a subscriber whose pongs are lost now fails over.
 Skipping two rounds of three raised the slow readers' catch-up from 755 to 902 ms. One late pong at first sufficed to count as slow, which
 put healthy subscribers' p99.9 at 204 ms with 4,000 subscribers. With two in a row it was 155 ms (one run each), but the p99 was still 138.
 The final code at 5,000 had 123 / 173 ms with the relay at 98%, so the host's load decides whether it keeps up.
 
 With 1,250 subscribers, the share of one relay in `benchmarks/itch`, ITCH had a p99 of 4.3 and 4.4 ms. Readers that poll every 0.4 ms, to
-spare the publisher their wake-ups, had 6.0 ms in a noisier run, and I did not keep them.
+spare the publisher their wake-ups, had 6.0 ms in a noisier run, and were not kept.
 
 ## Why catch-up takes 650 ms
 

@@ -72,19 +72,19 @@ snapshot without stream positions, which `FixStateTest` now covers.
 
 ## A session that dropped every order after a failover
 
-`FixIT` hung once in CI: no fill followed a kill of the FIX primary. 96 more kills under heavy CPU load did not repeat it. I suspected
+`FixIT` hung once in CI: no fill followed a kill of the FIX primary. 96 more kills under heavy CPU load did not repeat it. The suspects were
 the election, a crash of the new primary, and QuickFIX/J's choice of host; all were wrong. Twelve initiators on one shard made
 each kill test twelve logons, and one of about 115 hung.
 
-Its log showed a new order between the resent messages 408 and 409, written by another thread, and our gateway still expected 409 a
-minute later. So 409 had overtaken 408 on the wire (inferred; I have no packet capture). We dropped it, and repeated a ResendRequest only
+Its log showed a new order between the resent messages 408 and 409, written by another thread, and the gateway still expected 409 a
+minute later. So 409 had overtaken 408 on the wire (inferred; there is no packet capture). The gateway dropped it, and repeated a ResendRequest only
 at a Heartbeat, which a member that keeps sending orders never sends. The gateway now also repeats it once no resent message has come
 for a second. Queueing early messages instead would need memory per session, and a limit with the same fallback.
 
 ## Cancel on disconnect across failovers
 
 The promise check saw orders survive 7.06 and 7.34 s with a grace period of 2.5 s. Neither case kept the documented promise. The runs'
-journals were gone, so I reproduced their faults in the simulator.
+journals were gone, so their faults were reproduced in the simulator.
 
 - **The primary was paused, and then a node wiped.** Each new primary started the whole period again, so three failovers turned 10 s into
   16 s. The start is now a journal input. Using the last entry's time instead would cancel at every failover of an idle shard.

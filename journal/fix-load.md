@@ -26,7 +26,7 @@ Four random runs had an acknowledgement gap of 7 to 29 s, traced below. No fault
 ### The long gaps
 
 The gap is measured per partition over all sessions, so a FIX outage cannot cause it while native sessions trade. Those four runs' files
-were gone, so I ran 40 s at 8,000 messages/s again, with 20 FIX and 20 native sessions:
+were gone, so 40 s at 8,000 messages/s ran again, with 20 FIX and 20 native sessions:
 
 | CPUs | Seeds | Longest gaps in s |
 |---|---|---|
@@ -35,7 +35,7 @@ were gone, so I ran 40 s at 8,000 messages/s again, with 20 FIX and 20 native se
 
 In both long gaps, and in that of 4.2 s, a double fault had restarted two replicas of one partition, which then needs all three votes.
 In seed 112 the slower JVM took 19.3 s to start and connect; the election followed 52 ms later, and the gateways had a primary after
-0.4 s. That the four earlier gaps had this cause is an inference. I changed no code: electing without the third replica could lose
+0.4 s. That the four earlier gaps had this cause is an inference. No code changed: electing without the third replica could lose
 saved entries. The documentation of the result line now says what the gap is.
 
 ## Speed
@@ -43,7 +43,7 @@ saved entries. The documentation of the result line now says what the gap is.
 The aim was a p99 under 2 ms at 150,000 messages/s from 200 sessions on 32 cores. **It is missed:** the best runs had 3.2 and 3.7 ms.
 Each row is one surge of 12 to 30 s. "Wait" is the time that the machine's CPUs waited for their host, start-up included.
 
-| Sitting | Change | Shards | Took effect per s | p50, p99 in ms | Wait in s |
+| Series | Change | Shards | Took effect per s | p50, p99 in ms | Wait in s |
 |---|---|---|---|---|---|
 | 1 | First version, with two partitions and feeds | 4 | 20,000 | infinite | 541 |
 | 1 | The same, without any polling | 2 | 6,200 | infinite | 78 |
@@ -57,11 +57,11 @@ Each row is one surge of 12 to 30 s. "Wait" is the time that the machine's CPUs 
 | 4 | A longer warm-up | 6 | 147,000 | 3.1, infinite | 415 |
 | 4 | Blocking, without a warm-up | 3 | 128,000 | 46, infinite | 356 |
 | 4 | QuickFIX/J; its single-threaded mode fell over 4 s behind | | 150,000 | 63, 4,260 | 647 |
-| 5 | As in sitting 4 | 6 | 150,000 | 1.07, 3.7 | 33 |
+| 5 | As in benchmark series 4 | 6 | 150,000 | 1.07, 3.7 | 33 |
 | 5 | Blocking, with a warm-up | 3 | 146,000 | 5.7, infinite | 1 |
 | 5 | QuickFIX/J, on 11.6 cores | | 150,000 | 0.61, 2.4 | 0 |
 
-Only the exchange's runs of sittings 4 and 5 were checked; all four were clean. The warm-up and the huge pages were not measured apart.
+Only the exchange's runs of benchmark series 4 and 5 were checked; all four were clean. The warm-up and the huge pages were not measured apart.
 
 **The collapse** of two shards looked like a cold JIT, but remained after the warm-up. The profile had requests and almost no reports.
 An iteration read every socket but applied only one batch of the journal, so saved entries piled up, and that backlog made every session

@@ -18,7 +18,7 @@ second. What did grow with gateways times partitions was traffic, which only the
 
 | Symptom | Cause | Change | After |
 |---|---|---|---|
-| 16 partitions at 3.2M/s: one gateway received 159 MB/s and sent 45; p99 7 s | Its own network was saturated, so every backup seemed slow, and it hedged on all 16 | Limit concurrent hedges | 85 MB/s in and 87 out; p99 107 ms. That run allowed one hedge. I raised it to a quarter of the partitions; against no limit, three pairs at 1.5M/s showed no difference |
+| 16 partitions at 3.2M/s: one gateway received 159 MB/s and sent 45; p99 7 s | Its own network was saturated, so every backup seemed slow, and it hedged on all 16 | Limit concurrent hedges | 85 MB/s in and 87 out; p99 107 ms. That run allowed one hedge. It was raised to a quarter of the partitions; against no limit, three pairs at 1.5M/s showed no difference |
 | A gateway on a slow VM received 65 MB/s and sent 27; its members' p99 was 6.6 s | Probably reports queued at the backups, while the primaries' acknowledgements kept returning credit | Stop forwarding when reports lag | Shown only in a simulated test. It did not cure the next row |
 | The fastest session's gateway collapsed in 5 of 12 runs at 1.5M/s | That session is 14% of the load. Its gateway and load host carried 254,000/s and 75,000 packets/s | The generator gives it a gateway to itself | 215,000/s and 34,000 packets/s. It still collapses at 430,000/s: a gateway discards live reports for a member that is behind, and receives them again as replays |
 | 100,000 subscribers: one relay sent 113 MB/s and three siblings none; 1,826 `FEED_CATCH_UP` violations | Children stayed with the parent that was ready first | Relays return to their planned parent | 24 to 30 MB/s each; staleness p99 from 1,104 to 338 ms, catch-up from 4,515 to 754 ms. That run also gave each subscriber host one relay instead of 21, which cut those hosts from 2.4 to 1.5 cores and may be most of the latency gain |
@@ -39,7 +39,7 @@ Eight partitions at 1.5M/s, three alternating rounds. A cell is the p99 of the m
 | `reply_policy=primary` | 28 | 26 | 29 |
 
 `both-backups` ran once: 27 against 21. It adds half to a gateway's input, and `primary` doubles a primary's output. So the
-defaults stay. The election timeout already follows the peak delay, and I left it: the 18 runs of the scaling sweep had one
+defaults stay. The election timeout already follows the peak delay, and stays: the 18 runs of the scaling sweep had one
 election under load, with a gap of 120 ms.
 
 ## The tail is the slowest VM
@@ -53,14 +53,14 @@ The hypervisor takes up to 2 of a VM's 4 cores (`steal` in `/proc/stat`), for se
 | 1.6 | a gateway | the worst load host's p99 187 ms, against a median of 34 |
 
 A larger cluster has more chances of such a VM, which is the main reason that 16 partitions do not hold four times the rate of 4
-at the same p99. I therefore ranked the VMs by round trip and steal for 8 to 12 s before planning. That helps for a minute or
+at the same p99. The VMs were therefore ranked by round trip and steal for 8 to 12 s before planning. That helps for a minute or
 two. Not built: a primary that hands over, and a gateway that drains, when it is slower than its peers. Both need a measure that
 peers can compare, or an overload would make every node step down in turn.
 
 ## The long gaps of the fault campaign
 
 The logs of the three unexplained runs in [fault-campaign.md](fault-campaign.md) are gone, and their seeds now draw other faults.
-So I ran 52 new seeds of `wex chaos --fix-shards 0` on 8-core VMs (903455d), and read the faults of all 11 gaps over 3 s.
+So 52 new seeds of `wex chaos --fix-shards 0` ran on 8-core VMs (903455d), and the faults of all 11 gaps over 3 s were read.
 
 | Runs | Gap | Faults |
 |---|---|---|
@@ -82,14 +82,14 @@ the same slow primary. Two rehearsals of the rate decision with 100,000 subscrib
 The final runs (94f1158) had 140 VMs, because 180 were not available; that is why 250,000 subscribers ran on 35 edge relays. Their
 p99 was 3.4, 3.6 and 14.6 times the floor's, against a target of 3. In the worst run one gateway lost 1.5 cores: its load host's p99
 was 593 ms, and the median host's 30. Busy replies rose from under 0.01% in the rehearsals to about 0.1%. Credit that follows the
-matcher's speed was added in between, but I did not measure it alone.
+matcher's speed was added in between, but was not measured alone.
 
-The fault run failed the check with 40 `FEED_CATCH_UP` violations, and I neither fixed nor repeated it. The three subscribers that
+The fault run failed the check with 40 `FEED_CATCH_UP` violations, and was neither fixed nor repeated then. The three subscribers that
 the checker named belonged to the lost edge relay and were stalled when it failed. They resumed at about the time that the tier 2
-relay failed. A subscriber waits 400 ms after it resumes before it takes its relay for silent, and I believe that their next relay
+relay failed. A subscriber waits 400 ms after it resumes before it takes its relay for silent, and probably their next relay
 then had no upstream. That was wrong; [feed-failover.md](feed-failover.md) has the cause and the fix.
 
-## The second sitting
+## The second benchmark series
 
 After the changes in [write-pacing.md](write-pacing.md), 4 partitions hold what needed 8: their p99 at 1.5M/s fell from 63 to 27-37 ms.
 docs/performance.md has the scaling sweep (457f1fe), the 250,000 and 150,000 subscriber runs (045e2e0) and the 54,000 runs (b8d2de3).

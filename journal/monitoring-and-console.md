@@ -14,7 +14,7 @@ must not pay for it. All figures are from JDK 17 on 14 cores shared with other b
 Most figures already existed as protocol state (link sequence numbers, peers' heartbeats), so the order path gained one increment
 per busy reply. Histograms are swapped with a second set, where `/latency` used to make the loop allocate new ones.
 
-I guessed a few microseconds per read. A probe over 79 reads gave a median of 104 µs on a gateway and 133 µs on a replica, presumably
+The guess was a few microseconds per read. A probe over 79 reads gave a median of 104 µs on a gateway and 133 µs on a replica, presumably
 because code that runs once a second stays interpreted and cold. Waking the HTTP thread cost the loop as much again (103 and 110 µs), so
 that thread now polls a flag. The pass over 2,000 books for the hottest symbols takes 612 µs, which is why publishers do it.
 
@@ -30,8 +30,8 @@ double that frequency. Forcing collections with 450 scrapes over TLS gave these 
 | `-XX:MaxTenuringThreshold=0` | 25.6, 4.4, 2.3, 3.2, 2.2 |
 
 The first scrape leaves 1.0 MB of live objects (2.5 MB with TLS), which each young collection copies again. Hosts with cores to spare now
-initialize the library before the collection at start. The TLS share remains. I left the threshold alone: it promotes short-lived objects
-too, and I did not measure when that leads to a full collection.
+initialize the library before the collection at start. The TLS share remains. The threshold is unchanged: it promotes short-lived objects
+too, and when that leads to a full collection was not measured.
 
 ## The HTTP server
 

@@ -1,7 +1,7 @@
 # Following the manual as a new user
 
-A model that had not written the code followed the README, the installation page, the runbook, the trading day, maintenance and
-the FIX guide from a fresh clone. The machines were 127.0.0.2 to 127.0.0.6, and the first three had their own copy of the
+The README, the installation page, the runbook, the trading day, maintenance and the FIX guide were followed from a fresh clone,
+without knowledge of the code. The machines were 127.0.0.2 to 127.0.0.6, and the first three had their own copy of the
 cluster directory. The systemd steps were not run, and every cluster was given a `--base-port`.
 
 ## What went wrong

@@ -6,7 +6,7 @@ One thread matches 2,000 symbols with 2 million resting orders. An order may cos
 book shape or choice of order IDs may slow it down. The target is 1.5 times exchange-core's `OrderBookDirectImpl` (goal: 3 times).
 
 All figures are from JDK 17 on a 32-vCPU AMD EPYC guest that other builds were using, at a load average of 12 to 120. Absolute times
-are inflated and vary by 2x between sittings, so compare only figures from the same row or table.
+are inflated and vary by 2x between benchmark series, so compare only figures from the same row or table.
 
 ## Roofline per message
 
@@ -130,7 +130,7 @@ that is a trie descent for a cancel outside the window. The bare engine on gener
 | 1, with 2 million over 20,000 ticks a side | 510 | **563** |
 | 2,000, with 2 million | 434 | 291 |
 
-A sweep of 5,000 levels took 3.1 ms (2.6 ms in an earlier sitting). An order costs 76 to 122 bytes, at most one byte more than before.
+A sweep of 5,000 levels took 3.1 ms (2.6 ms in an earlier benchmark series). An order costs 76 to 122 bytes, at most one byte more than before.
 
 Rejected by calculation, and not built:
 

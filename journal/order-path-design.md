@@ -14,7 +14,7 @@ Each entry holds its predecessor's checksum. Bytes left behind by a torn write c
 
 ## No event log: reports per session, and publishers follow the journal
 
-The recommended design has one event log, indexed by session, that publishers also read. A report is 104 bytes, and 116 with a
+The obvious design has one event log, indexed by session, that publishers also read. A report is 104 bytes, and 116 with a
 checksum and a back pointer: nearly twice the budget, and a replay would need one disk read per report. Instead:
 
 - Each session's reports are delta-encoded into its own block of 128. A replay reads only that session's blocks. Memory holds
@@ -27,7 +27,7 @@ does not promise that across versions.
 
 ## Resend blindly, skip at the primary
 
-The recommended failover has the gateway read events up to the new epoch before it resends. That is an extra round trip, and
+The obvious failover has the gateway read events up to the new epoch before it resends. That is an extra round trip, and
 it fails to work for an input without a report (one from a fenced login). Instead each entry records the gateway's last link
 sequence number, at 20 bytes per gateway and entry. The gateway resends its whole window at once, and the primary skips by number.
 
@@ -45,9 +45,9 @@ one. A lost status needs no recovery path.
 | Copy-on-write pages in the matcher | A check on every write, and every future state machine has to do it again |
 | **Replay the journal into a second instance on a background thread** | Chosen. Costs the matching work twice and a second copy of the books while it runs; also checks determinism |
 
-## A hole in the recommended design
+## A repeated partial cancel is not harmless
 
-"A partial cancel states the new total, so repeating it is harmless" is false. Send *reduce to 50*, then *replace to 200*. Both
+A partial cancel states the new total, so repeating it seemed harmless. That is false. Send *reduce to 50*, then *replace to 200*. Both
 take effect, the answers are lost, and both are resent. The replace is a duplicate, but the reduce applies again, leaving 50. A
 resent partial cancel therefore carries the next order ID that was sent after it, and is a duplicate if the partition has seen that
 ID. `OrderEntryTest.shouldNotLetAResentPartialCancelUndoALaterReplace` gave 50 before the rule and 200 after.

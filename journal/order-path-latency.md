@@ -81,7 +81,7 @@ Five alternating pairs of unchecked 12 s surges, in ms:
 | Nice 19 | 53, 23, 11, 36, 106 | 3.9, 2.9, 3.6, 2.2, 9.1 | 0, 0, 0, 0, 12,862 | 123, 115, 116, 113, 136 |
 | **Normal priority** | 19, 10, 29, 20, 37 | 6.7, 3.3, 2.8, 3.3, 6.7 | 2,434, 0, 2,221, 3,048, 4,014 | 152, 128, 119, 139, 131 |
 
-Normal priority costs the feeds about 13 ms, does not improve p99, and had small bursts of busy replies in more runs. I chose it because a
+Normal priority costs the feeds about 13 ms, does not improve p99, and had small bursts of busy replies in more runs. It was chosen because a
 pause over 45 ms deposes a primary, and feeds must not slow the matcher. Nice 5, and nice 19 for the preallocator alone, kept iterations
 under 35 ms in four runs each, but the host was too contended to show any gain for the feeds.
 

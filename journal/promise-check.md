@@ -1,9 +1,26 @@
 # Independent promise check
 
-`wex check` shares codecs and a client library with the exchange. A helper (a model) that wrote none of the code therefore
-wrote Python clients, an order book and a checker from the documents alone. They are not committed.
+`wex check` shares codecs and a client library with the exchange. Four checks therefore used Python clients, an order book and a
+checker that were written from the documents alone. They are not committed.
 
-## Promises
+## Findings
+
+No run lost or changed an acknowledged report, applied an order ID twice, or showed a book that never existed. The numbers
+refer to the findings of each check below.
+
+| Kind | Findings |
+|---|---|
+| Wrong results, fixed | A paused gateway rejected retries that had taken effect (5). A resent order took effect after its cancel (6). A FIX session's orders were canceled 53 ms early (12). Reports arrived before their own timestamp (19). A workload's cancel became a partial one (3) |
+| Late feeds, fixed or reduced | WebSocket subscribers stayed on a relay that was cut off (13). The first WebSocket login stalled a relay (14). A subscriber's doubled timeout carried over to other relays (20) |
+| Limits | Feeds cannot catch up while both publishers of a partition are down (7, 15). One catch-up failure was not traced (1) |
+| Faults of `wex load` and `wex check` | 2, 4, 8, 16 and 21 |
+| False alarms of the independent clients and checker | 9, 10 (probably), 11, 17 and 18 |
+
+No check covered power loss, TLS, collars or `next-day`.
+
+## First check: the native protocol and the binary feeds
+
+### Promises
 
 | Promise | Check |
 |---|---|
@@ -16,7 +33,7 @@ wrote Python clients, an order book and a checker from the documents alone. They
 | Feeds catch up within one second | measured when trading stops, after the nodes have recovered |
 | No order is queued past 5 ms; no cancel is refused | the gateway's own `queuedUs`; no `BUSY` or `UNAVAILABLE` for a cancel |
 
-## Method
+### Method
 
 Two partitions, two gateways, four publishers, two relays and 24 symbols ran on eight shared cores. Four traders retried 10%
 of their requests, and two of them often reconnected with requests in flight. A drop copy of all sessions, three binary
@@ -34,7 +51,7 @@ A workload of 38 rows went through `wex load`, `wex check` and `wex history expo
 the status JSON, `summary.json` and `reports.csv` were as specified. Not covered: WebSocket, GLIMPSE, network partitions and
 sustained overload.
 
-## Findings
+### Findings
 
 1. **Open.** In the second run, `wex check` reported 41 `FEED_CATCH_UP` violations for the load's own subscribers. The five
    that it printed are of a stalled subscriber that resumed while a relay was paused. The likely cause is that 750 ms of
@@ -46,10 +63,10 @@ sustained overload.
    cancel to the same total, which left the order open.
 4. **Documented in a134511.** A workload quantity beyond 32 bits is an input error, not a `rejected` report.
 
-# Second check: every protocol
+## Second check: every protocol
 
-Another helper that had written none of the code extended those clients and the checker from the documents. It read the gateway's
-code for finding 5 first. The promises above are checked again, and these too:
+The clients and the checker were extended from the documents. Only finding 5 began with a reading of the gateway's
+code. The promises above are checked again, and these too:
 
 | Promise | Check |
 |---|---|
@@ -83,33 +100,33 @@ Runs 3, 8 and 10 have `sync_before_ack`.
 The checker detected five of five mutations: in a fill, a WebSocket book, ITCH, the export and a FIX drop copy. Not covered: network
 partitions, power loss, sustained overload, TLS, collars, `next-day`, and whether a rejected post-only order would really have traded.
 
-## Findings
+### Findings
 
 5. **Fixed in fab8bf4.** A gateway that was paused during `list-symbol` rejected two retries that had taken effect. It would also have rejected
    cancels of open orders. `UNAVAILABLE` at or below the mark would fix only orders. Disconnecting members when symbol counts differ would never
    end if a journal had a symbol that the files lack. So replicas send their symbols before they confirm a login.
 6. **Fixed in 2c6d5f6.** Two resent orders took effect after later cancels, and one after its own. A gateway's refusal is lost with the connection,
    while the cancel's `NOT_OPEN` is replayed. A test showed the same in the Java library. Raising the mark at such a cancel would change the replay
-   of existing journals. So the library, and my client from run 6, omit that order. A resent order can still follow a cancel of another order.
+   of existing journals. So the library, and the Python client from run 6, omit that order. A resent order can still follow a cancel of another order.
    `docs/guarantees.md` lists the double failures that remain of findings 5 and 6.
 7. **A documented limit.** Runs 1 to 3 kill both publishers of partition 1, and the load's stalling subscribers missed `FEED_CATCH_UP`. In each run,
-   the first printed case stops at the second of that kill; I did not trace the others. **Later runs keep one publisher**, so their clean results
+   the first printed case stops at the second of that kill; the others were not traced. **Later runs keep one publisher**, so their clean results
    do not cover that fault.
 8. **Changed in 5cd8d20.** Chaos seed 2170 failed `FEED_CATCH_UP` while two replicas restarted. The checker ended an outage at the election, but a
    recovering backup acknowledges only after its replay. Ending it at the next input would excuse any idle time, so the primary now journals
-   the end of a wait above 100 ms. That run's journals were not available and I did not repeat it: the cause is inferred from the code.
-9. **Within the promise.** A FIX session's orders survived 7.34 s without a logon while its shard had no quorum. My threshold is 6.9 s, but
+   the end of a wait above 100 ms. That run's journals were not available and it was not repeated: the cause is inferred from the code.
+9. **Within the promise.** A FIX session's orders survived 7.34 s without a logon while its shard had no quorum. The checker's threshold is 6.9 s, but
    `docs/fix.md` allows 7.5 s for that case. (That bound was wrong; see fix-gateway.md.)
-10. **Probably my client.** One subscriber got one symbol's last book 4.5 s late, in mid-run; another had it after 143 ms. It read nothing for 3.9 s,
-    and then 119 unconflated updates from before that gap. So the relay had produced them in time, and I infer that the Python process stalled.
+10. **Probably the client.** One subscriber got one symbol's last book 4.5 s late, in mid-run; another had it after 143 ms. It read nothing for 3.9 s,
+    and then 119 unconflated updates from before that gap. So the relay had produced them in time, and the Python process presumably stalled.
 
-The table omits false alarms of my checker, which I corrected: a kill switch judged after its release, cancel on disconnect in a partition
+The table omits false alarms of the checker, which were corrected: a kill switch judged after its release, cancel on disconnect in a partition
 that was down, its mass cancels when repeated or after a client's exit, status events after a symbol's last report, and the ClOrdID of
 a status report (now documented).
 
-# Third check: network partitions, overload and compression
+## Third check: network partitions, overload and compression
 
-A third helper that had written none of the code compared the checker with the brief and the current documents, and added:
+A comparison of the checker with the documented guarantees added:
 
 | Promise or fault | Check |
 |---|---|
@@ -118,7 +135,7 @@ A third helper that had written none of the code compared the checker with the b
 | A FIX grace period survives failovers | Without a fault, the cancel comes within 1 s of its end; otherwise within 8 s. The partitions' cancel comes no earlier than 5 s after it |
 | Network partitions | A proxy blocks a node's links to other nodes for 1 to 4 s, in one direction or both, on up to six nodes at once |
 | Overload | Traders send 15 times as much for about 2 s, while a primary, a FIX primary or a gateway runs for 3 ms in every 33. Primaries are then killed |
-| `Compressed` frames | Four clients negotiate them. In *paced* runs the nodes have a host name and a slow proxy, the conditions for compressing their links too; I did not count those frames |
+| `Compressed` frames | Four clients negotiate them. In *paced* runs the nodes have a host name and a slow proxy, the conditions for compressing their links too; those frames were not counted |
 
 Catch-up is judged only if a primary, a backup, a publisher and a relay were ready for the whole second, outside overloads, and not within
 1.7 s of a relay fault, because these clients have a silence timeout of 1.2 to 1.5 s. That is 76% to 83% of the deadlines in runs 23 to 28.
@@ -143,35 +160,35 @@ than a few seconds, the FIX gateway's own 5 ms, TLS, collars and `next-day`.
 `wex chaos` was clean in every run. On bd0ee0c, seeds 31001 to 31008 had 471 random faults, and 31021 to 31024 ran `fix-failover`, `retry-storm`,
 `hot-symbol-failover` and `replica-set-kill`. On ec75c9d, `--seed 2170 --rate 150000 --fix-shards 0`, the run of finding 8, had 34 faults.
 
-## Findings
+### Findings
 
 11. **The client.** The subscribers now record their own stalls. In run 20, Python's garbage collector stopped them for up to 4.4 s, and they had
     late books just as in finding 10. It is now off. In run 21, a subscriber had no CPU for about 70% of its delay, because all clients shared one
-    scheduler group; each now has its own. I did not trace one delay of 1.06 s of run 20's slow reader, at a load average of 44.
+    scheduler group; each now has its own. One delay of 1.06 s of run 20's slow reader, at a load average of 44, was not traced.
 12. **Fixed in ec75c9d.** A FIX session's orders were canceled 53 ms before its grace period ended. A close without input did not refresh the event
-    loop's time, so the timer started before the loop's wait. The simulator cannot show this. My first two tests passed without the fix;
+    loop's time, so the timer started before the loop's wait. The simulator cannot show this. The first two tests passed without the fix;
     `FixTransportTest` fails without it.
 13. **Fixed in bd0ee0c.** A WebSocket subscriber kept stale books for 2.8 s on a relay that was cut off, while the other relay was current. Only binary
     subscribers were told to move. A disconnection would break released clients that do not reconnect, so there is a new `move` message.
 14. **Reduced in bd0ee0c.** Binary subscribers got nothing for 1.7 s while the relays served their first WebSocket logins, which loaded the JSON and
     upgrade classes on the event loop. On an idle cluster, the first login and book took 151 to 166 ms, and now 28 to 35 ms (three relays each). Later
     ones take 6 to 10 ms. There is no regression test, because it would be a timing assertion.
-15. **A documented limit, as finding 7.** This time I traced all 36 violations: each is of a stall that ended while both publishers of its partition
+15. **A documented limit, as finding 7.** This time all 36 violations were traced: each is of a stall that ended while both publishers of its partition
     were down. Any design needs one running publisher, so this is time that a double failure costs. The books were marked stale. In runs 23, 27 and 28 a
-    publisher was current 0.7 to 1.3 s after its first log line; the rest of the 7 to 11 s was my script and the JVM's start.
+    publisher was current 0.7 to 1.3 s after its first log line; the rest of the 7 to 11 s was the test script and the JVM's start.
 16. **Open: a false alarm of `wex check`.** A backup was killed and the primary paused for 1.7 s, with one entry unsaved. When it resumed, it wrote
-    entries in its old epoch before it stepped down. So the gap did not end with a new epoch, and was no outage. I documented that instead of
-    loosening the check.
-17. **My checker.** Nine orders were accepted after their cancel's `NOT_OPEN`. The client had resent both before the replay arrived, and each
+    entries in its old epoch before it stepped down. So the gap did not end with a new epoch, and was no outage. That was documented, and
+    the check was not loosened.
+17. **The checker.** Nine orders were accepted after their cancel's `NOT_OPEN`. The client had resent both before the replay arrived, and each
     cancel was answered again after its order, as the protocol says. The rule now requires that second answer.
-18. **My checker.** It tested the stale mark at 3 s, which for 16 books fell between a paused primary's return and the saving of its last entries.
+18. **The checker.** It tested the stale mark at 3 s, which for 16 books fell between a paused primary's return and the saving of its last entries.
     Those books had every saved event. It now tests at 2 s, and the same record has no violation.
 
-# Fourth check
+## Fourth check
 
-A fourth helper that had written none of the code wrote new clients for all six protocols, and a new checker, which detected ten of ten
+This check had new clients for all six protocols, and a new checker, which detected ten of ten
 mutations. Each run took 60 s on 12 cores, beside 4,000 messages/s of `wex load`, with kills, pauses and disk wipes of every kind of node.
-I ran seeds 5 to 7 with its scripts unchanged. `wex check` was clean in all.
+Seeds 5 to 7 ran after the fixes, with unchanged scripts. `wex check` was clean in all.
 
 | Seed | Commit | Faults | Native, FIX requests | Books | Catch-up | Violations |
 |---|---|---|---|---|---|---|

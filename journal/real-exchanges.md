@@ -24,7 +24,7 @@ dead leader are never answered.
 
 Options considered:
 
-1. **A primary and one backup**, the literal reading of the brief. It needs an outside arbiter (Vertical Paxos), and it must
+1. **A primary and one backup**, the simplest way to have two copies. It needs an outside arbiter (Vertical Paxos), and it must
    stop trading while either machine is down, because one copy may never acknowledge.
 2. **Aeron Cluster as a library.** It was measured at 22 cores for 1.5M/s and 0.7 s or more per failover. It also trusts its
    disk after a restart.

@@ -42,10 +42,10 @@ against all journals. Each ran once, and all are listed. A percentile of ∞ fal
 
 "fix" is 235aa7b with the change that became 95d419b. No fault caused more than one election.
 
-Run 3 was meant for the primaries. I assumed that replica 0 wins the cold election, but replica 1 had won both.
+Run 3 was meant for the primaries. The assumption was that replica 0 wins the cold election, but replica 1 had won both.
 
 In run 7 only the new machine's cluster file had `generation = 2`. It copied 225 MB of journal and recovered in 6.9 s under
-load. After the load I killed the primary, and the new machine won that election.
+load. After the load the primary was killed, and the new machine won that election.
 
 ### Run 8: a relay took too long to leave a dead publisher
 
@@ -81,13 +81,13 @@ request was answered, and 13 of the 14 promises held, `DURABILITY` among them. *
 
 A stalling subscriber resumes every second, which starts a one-second deadline. If that falls into the outage, no running machine
 can deliver the missing events. Run 12 tested this explanation: its journals, checked again without the deadlines from one second
-before the power loss to the election, are clean. I left the checker and the workload as they are. A clean verdict needs a
+before the power loss to the election, are clean. The checker and the workload were left as they are. A clean verdict needs a
 checker that knows of outages and moves such deadlines to their end. Run 10 would probably still fail then: its restarted
 publishers replayed the journal until 5 s after the election.
 
 Runs 14 to 16 were controls that should have lost acknowledged orders, and none did. The default mode syncs within 10 ms, the
 three power losses are not simultaneous to that precision, and one complete journal is enough. In runs 11, 12 and 14 two replicas
-were also paused just before. I expected slow disks to widen the window, but in run 16 they did not, and I did not find out why.
+were also paused just before. Slow disks should widen the window, but in run 16 they did not, for an unknown reason.
 So these runs show that a cold start after power loss works, but **not that sync mode is the reason**. Run 13 does show that
 acknowledgements wait for the disk: its p50 rose from 7 ms to about 70 ms when the limit was set.
 

@@ -30,8 +30,8 @@ busiest gateway's machine at 750,000/s.
 | 100 µs | 11.6 / 39 | 27.3 / 2% busy | 40,000 | 1.14 |
 | 200 µs | 18.7 / 39 | 33.1 / 71 | 21,000 | 0.82 |
 
-I had expected the best value near 100 µs. That was wrong: the tunnel batches packets to one peer by itself, and carries about
-75,000 packets/s each way before it drops any. So I chose 20 µs, which only keeps a loop below that limit.
+The best value was expected near 100 µs. That was wrong: the tunnel batches packets to one peer by itself, and carries about
+75,000 packets/s each way before it drops any. So the choice was 20 µs, which only keeps a loop below that limit.
 
 Eight partitions, 16 gateways and 16 load hosts at 1.5M/s, on a0613f8:
 
@@ -45,7 +45,7 @@ Eight partitions, 16 gateways and 16 load hosts at 1.5M/s, on a0613f8:
 | Without spinning: paced, then unpaced | 11.1 / 30, 12.9 / 40 |
 
 With 16 partitions and 32 gateways, a primary receives 26,000 packets/s from different peers. 456c8f3 therefore charged more for
-links between nodes. It lowered that rate but not the latency, and I removed it again.
+links between nodes. It lowered that rate but not the latency, and was removed again.
 
 | Cost per write to a node | 2.4M/s | Median load host's p99 | Packets/s into a primary |
 |---|---|---|---|
@@ -62,8 +62,8 @@ Four partitions, 8 gateways and 8 load hosts, unless stated; single unchecked ru
 First the floor under load, at 750,000/s with 400 µs between writes: 9.3 / 18 with 32-byte messages, and 10.1 / 21 with 96. So packets
 matter far more than bytes, and the network alone doubles the unloaded floor.
 
-**My monitoring caused the worst second.** Every run had a spike 3 s in, when my script first read `/latency` and `/proc` on every
-machine. The later runs read them only before and after the load. Earlier sittings also read `/latency` during the load.
+**The monitoring caused the worst second.** Every run had a spike 3 s in, when the script first read `/latency` and `/proc` on every
+machine. The later runs read them only before and after the load. Earlier benchmark series also read `/latency` during the load.
 
 | Change | Load | Without | With | Kept |
 |---|---|---|---|---|
@@ -79,5 +79,5 @@ machine. The later runs read them only before and after the load. Earlier sittin
 The run with 70 µs that gave 14.8 / 31 had one election. In both 16-partition runs, the session with 690,000/s saturated its gateway's
 thread. Sixteen gateways for 16 partitions gave 18 / 55 at 3M/s.
 
-I chose LZ4 over our delta codec because it needs no knowledge of the frames, so it also covers replication. On loopback, CUBIC or Reno
+LZ4 was chosen over the delta codec because it needs no knowledge of the frames, so it also covers replication. On loopback, CUBIC or Reno
 instead of BBR did not change the cost of a write in a C microbenchmark.

@@ -1,0 +1,63 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and the choice. Entries describe the code
+as it was when they were written; [the manual](../docs/architecture.md) describes it as it is. Start with `order-path-design.md`,
+`order-book.md` and `write-pacing.md`.
+
+## The order path
+
+| Entry | Subject |
+|---|---|
+| [real-exchanges](real-exchanges.md) | How real venues partition, replicate and deduplicate, and why a partition has three replicas |
+| [order-path-design](order-path-design.md) | Batched entries, reports per session and resending after a failover, decided by calculation |
+| [order-book](order-book.md) | The matcher's data structures, cache misses and long sweeps, against exchange-core |
+| [protections](protections.md) | Where collars, limits and self-trade prevention are enforced, and what they cost |
+| [order-path-latency](order-path-latency.md) | The changes that let one machine carry the surge, in the order in which they were tried |
+| [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
+| [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
+| [bad-peers](bad-peers.md) | Limits per connection, fuzzing and login storms |
+| [fix-gateway](fix-gateway.md) | Replicated FIX sessions, ClOrdIDs and the choice of library |
+| [fix-load](fix-load.md) | The FIX gateway's speed, and how its sessions are checked |
+
+## Storage and recovery
+
+| Entry | Subject |
+|---|---|
+| [disk-writes](disk-writes.md) | Bytes written per message, and preallocated against sparse segments |
+| [segment-compression](segment-compression.md) | Compressing, recycling, repairing and archiving segments |
+| [rebuild](rebuild.md) | Rebuilding a wiped replica at the peak rate |
+| [partition-recovery](partition-recovery.md) | Resuming a partition that has lost saved entries without reusing numbers |
+
+## Market data
+
+| Entry | Subject |
+|---|---|
+| [publisher-follows-the-journal](publisher-follows-the-journal.md) | Why a publisher runs its own matcher, and its checkpoints |
+| [conflation-and-credits](conflation-and-credits.md) | Keeping a slow reader within a second of the true book |
+| [feed-latency](feed-latency.md) | Feed staleness, and the subscribers that one relay carries |
+| [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
+
+## Operations
+
+| Entry | Subject |
+|---|---|
+| [operator-commands](operator-commands.md) | The admin channel, the distribution of configuration, and the trade export |
+| [maintenance](maintenance.md) | Handover, drain, restart and replaced machines |
+| [monitoring-and-console](monitoring-and-console.md) | Metrics and the console at no cost to the event loops |
+| [local-clusters](local-clusters.md) | Starting, supervising and breaking a cluster on one machine |
+| [new-user-check](new-user-check.md) | What went wrong when the manual was followed from a fresh clone |
+
+## Verification and measurements
+
+| Entry | Subject |
+|---|---|
+| [simulator](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
+| [history-checker](history-checker.md) | Recording histories and comparing them with journals by digest |
+| [load-generator](load-generator.md) | Open-loop load, its cost per message, and replaying Nasdaq's orders |
+| [promise-check](promise-check.md) | Four checks of the guarantees with independent clients |
+| [check-reviews](check-reviews.md) | Whether changed tests and checks stayed as strict |
+| [fault-campaign](fault-campaign.md) | Many seeds and random faults on many machines |
+| [separate-machines](separate-machines.md) | Silent machines and power loss |
+| [large-clusters](large-clusters.md) | What broke with many partitions, gateways and relay tiers |
+| [benchmark-runs](benchmark-runs.md) | Every run on the benchmark machine, the bad ones included |
+| [ci](ci.md) | The duration of CI, and its failures by chance |
