@@ -5,6 +5,12 @@
   <formats>
     <format>tar.gz</format>
   </formats>
+  <files>
+    <file>
+      <source>src/main/assembly/wex</source>
+      <fileMode>0755</fileMode>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>${project.build.directory}/dist</directory>
@@ -17,6 +23,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -30,6 +37,10 @@
     <fileSet>
       <directory>../wex-protocol/src/main/resources/schema</directory>
       <outputDirectory>share/schema</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../wex-examples/src/main/java/com/wakefield/wex/examples</directory>
+      <outputDirectory>share/examples</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>${client.repository}</directory>

@@ -2,15 +2,24 @@ package com.wakefield.wex.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 @EnabledIfSystemProperty(named = "wex.archive", matches = ".+", disabledReason = "only -Prelease builds the archive")
 class ArchiveIT extends SystemTestBase {
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^:#)]+)[#)]");
+    private static final Pattern SHARED_PATH = Pattern.compile("[` ](share/[\\w@./-]+)");
+
     private Path installation;
 
     @BeforeEach
@@ -57,6 +66,62 @@ class ArchiveIT extends SystemTestBase {
                 .isDirectoryRecursivelyContaining("glob:**/share/maven/**/wex-parent-*.pom")
                 .isDirectoryRecursivelyContaining("glob:**/share/maven/**/wex-client-*-javadoc.jar")
                 .isDirectoryRecursivelyContaining("glob:**/share/maven/**/wex-client-*-sources.jar");
+    }
+
+    @Test
+    void shouldRunTheManualsExampleAsItIsWritten() throws IOException {
+        runCommand(installation.resolve("wex").toString(), "cluster", "--help");
+        createCluster("");
+        ClusterConfig config = loadClusterConfig();
+        Credentials credentials = config.accounts().get(0).credentials();
+
+        String output = runCommand(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-cp",
+                installation.resolve("lib/*").toString(),
+                installation.resolve("share/examples/FirstOrder.java").toString(),
+                config.getNodes(NodeKind.GATEWAY)
+                        .get(0)
+                        .getEndpoint(Service.ORDER)
+                        .toString(),
+                credentials.username(),
+                credentials.password(),
+                Integer.toString(config.tradingDay()));
+
+        assertThat(output).contains("ACCEPTED", "CANCELED");
+    }
+
+    @Test
+    void shouldContainEveryFileThatItsDocumentsLinkToOrCiteUnderShare() throws IOException {
+        try (Stream<Path> files = Files.walk(installation)) {
+            for (Path document :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                String text = Files.readString(document);
+                Stream<Path> linked =
+                        RELATIVE_LINK.matcher(text).results().map(link -> document.resolveSibling(link.group(1)));
+                Stream<Path> cited =
+                        SHARED_PATH.matcher(text).results().map(path -> installation.resolve(path.group(1)));
+                assertThat(Stream.concat(linked, cited)).as(document.toString()).allMatch(Files::exists);
+            }
+        }
+    }
+
+    @Test
+    void shouldConfineTheSystemdUnit() throws IOException {
+        Path unit = Files.copy(
+                installation.resolve("share/systemd/wex-node@.service"),
+                workingDirectory.resolve("wex-node@a.service"));
+
+        // The threshold is in tenths of the exposure level.
+        assertThat(runCommand(
+                        Programs.findOrSkip("systemd-analyze").toString(),
+                        "security",
+                        "--offline=true",
+                        "--threshold=20",
+                        unit.toString()))
+                .contains("Overall exposure level");
+        assertThat(unit).content().contains("RequiresMountsFor=/opt/wex /var/lib/wex/data/%i");
     }
 
     private String runCommand(String... command) throws IOException {
