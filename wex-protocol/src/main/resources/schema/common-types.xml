@@ -1,5 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <types>
+  <!-- All schemas have one version. A message grows only by an optional field at its end; see docs/formats.md. -->
+
   <!-- SBE requires this composite. It is never sent: a four-byte frame header replaces it (see Frame.java). -->
   <composite name="messageHeader">
     <type name="blockLength" primitiveType="uint16"/>
@@ -7,6 +9,12 @@
     <type name="schemaId" primitiveType="uint16"/>
     <type name="version" primitiveType="uint16"/>
   </composite>
+
+  <!-- A field of these types is 0 in a message of a version before the field's. -->
+  <type name="OptionalUint8" primitiveType="uint8" presence="optional" nullValue="0"/>
+  <type name="OptionalUint16" primitiveType="uint16" presence="optional" nullValue="0"/>
+  <type name="OptionalInt32" primitiveType="int32" presence="optional" nullValue="0"/>
+  <type name="OptionalInt64" primitiveType="int64" presence="optional" nullValue="0"/>
 
   <enum name="BooleanType" encodingType="uint8">
     <validValue name="FALSE">0</validValue>
@@ -50,6 +58,7 @@
     <validValue name="CANCEL_BOTH">3</validValue>
   </enum>
 
+  <!-- A composite cannot grow. Later fields of a request go at the end of both OrderRequest and OrderInput. -->
   <composite name="Request" description="An order message. Fields that its action does not use are zero.">
     <type name="requestId" primitiveType="int64" description="Chosen by the member and echoed in the answer."/>
     <type name="orderId" primitiveType="int64" description="The new client order ID; 0 in a new cancel."/>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages of every connection: authentication, heartbeats and errors. Message types 1 to 9. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="1" version="0" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="1" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>
@@ -21,12 +21,13 @@
   </types>
 
   <sbe:message name="Challenge" id="1" description="The server's first message.">
-    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="protocolVersion" id="1" type="uint16" description="Always 1, which version 1 clients require."/>
     <field name="serverNonce" id="2" type="Nonce"/>
+    <field name="newestProtocolVersion" id="3" type="OptionalUint16" sinceVersion="2"/>
   </sbe:message>
 
   <sbe:message name="ChallengeResponse" id="2" description="Proves that the client knows the password.">
-    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="protocolVersion" id="1" type="uint16" description="The version of all later messages."/>
     <field name="clientNonce" id="2" type="Nonce"/>
     <field name="username" id="3" type="Username"/>
     <field name="signature" id="4" type="Signature"/>
@@ -36,7 +37,9 @@
     <field name="signature" id="1" type="Signature"/>
   </sbe:message>
 
-  <sbe:message name="Heartbeat" id="4" description="Sent by either end when it has nothing else to send."/>
+  <sbe:message name="Heartbeat" id="4" description="Sent by either end when it has nothing else to send.">
+    <field name="replyCount" id="1" type="uint8" presence="optional" sinceVersion="1" description="Only in a probe."/>
+  </sbe:message>
 
   <sbe:message name="Disconnect" id="5" description="The last message. Its payload is a UTF-8 explanation.">
     <field name="reason" id="1" type="DisconnectReason"/>

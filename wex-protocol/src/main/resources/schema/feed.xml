@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The conflated feed, from a publisher or relay; see docs/market-data.md. Message types 100 to 138. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="6" version="0" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="6" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>
@@ -11,16 +11,17 @@
     </enum>
   </types>
 
-  <!-- A payload of one byte with the value 1 says that another relay is ready, so that the client should move now. -->
   <sbe:message name="FeedStatus" id="100" description="From the server, on connection and on every change.">
     <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
     <field name="ready" id="2" type="BooleanType" description="Whether the server has all of its upstream."/>
+    <field name="localOutage" id="3" type="BooleanType" sinceVersion="1" description="Another relay is ready: move now."/>
   </sbe:message>
 
-  <!-- A payload of one byte is the newest book format that the client knows. Without it, that is version 1. -->
   <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">
     <field name="intervalMs" id="1" type="uint16" description="Each book is sent at most once per interval."/>
     <field name="depth" id="2" type="uint8" description="Levels per side: 1 or 10."/>
+    <field name="formatVersion" id="3" type="OptionalUint8" sinceVersion="1"
+      description="The newest book format that the client knows; 0 means 1."/>
   </sbe:message>
 
   <sbe:message name="SubscribeBook" id="102" description="Requests an image, then updates. May be repeated.">

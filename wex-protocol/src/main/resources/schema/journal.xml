@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Journal inputs. The payload of a journal entry is a sequence of these frames. Message types 30 to 49. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="3" version="0" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="3" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>
@@ -20,11 +20,11 @@
     <field name="referencePrice" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- Has the same optional payload as Login. -->
   <sbe:message name="LoginInput" id="32" description="Fences lower login numbers. No effect unless it is the highest.">
     <field name="loginToken" id="1" type="int64" description="Distinguishes logins with equal numbers."/>
     <field name="session" id="2" type="int32"/>
     <field name="loginNumber" id="3" type="int32"/>
+    <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
   </sbe:message>
 
   <sbe:message name="OrderInput" id="33">
@@ -33,6 +33,9 @@
     <field name="queuedUs" id="3" type="uint16"/>
     <field name="session" id="4" type="int32"/>
     <field name="loginNumber" id="5" type="int32"/>
+    <field name="highestSentOrderId" id="6" type="OptionalInt64" sinceVersion="2" description="As in OrderRequest."/>
+    <field name="firstLoginNumber" id="7" type="OptionalInt32" sinceVersion="2" description="As in OrderRequest."/>
+    <field name="expired" id="8" type="BooleanType" sinceVersion="2" description="An enter or replace waited too long."/>
   </sbe:message>
 
   <sbe:message name="ContinueInput" id="34" description="Runs one step of the oldest unfinished mass cancel."/>

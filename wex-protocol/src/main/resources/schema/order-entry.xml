@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Between a member and a gateway; see docs/order-protocol.md. Message types 10 to 29. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="2" version="0" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="2" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>
@@ -66,10 +66,11 @@
     <field name="partition" id="3" type="uint16"/>
   </sbe:message>
 
-  <sbe:message name="Login" id="11" description="The optional payload is the int32 cancelOnDisconnectMs.">
+  <sbe:message name="Login" id="11">
     <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
     <field name="loginNumber" id="2" type="int32"/>
     <field name="replayStart" id="3" type="ReplayStart" description="Applies to streams without a ResumeStream."/>
+    <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
   </sbe:message>
 
   <sbe:message name="LoginAccepted" id="12">
@@ -93,6 +94,10 @@
 
   <sbe:message name="OrderRequest" id="15">
     <field name="request" id="1" type="Request"/>
+    <field name="highestSentOrderId" id="2" type="OptionalInt64" sinceVersion="2"
+      description="Of a cancel or mass cancel: no order ID up to this one takes effect after it."/>
+    <field name="firstLoginNumber" id="3" type="OptionalInt32" sinceVersion="2"
+      description="Of a mass cancel: the login on which it was first sent."/>
   </sbe:message>
 
   <sbe:message name="Report" id="16">

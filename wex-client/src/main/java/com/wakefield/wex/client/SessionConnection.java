@@ -2,7 +2,6 @@ package com.wakefield.wex.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -28,7 +27,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Pacing;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.DirectBuffer;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
@@ -96,12 +94,12 @@ final class SessionConnection implements ConnectionHandler {
         positions.appendResumeMessages(connection);
         // After the first login, a stream whose start was never received may hold reports of this object's requests.
         boolean hasLoggedInBefore = session != 0;
-        LoginEncoder encoder = new LoginEncoder();
-        DirectBuffer login = CancelOnDisconnect.allocateLogin(encoder, options.cancelOnDisconnectMs());
-        encoder.tradingDay(options.tradingDay())
+        connection
+                .append(new LoginEncoder())
+                .tradingDay(options.tradingDay())
                 .loginNumber(++loginNumber)
-                .replayStart(hasLoggedInBefore ? ReplayStart.START_OF_DAY : options.replayStart());
-        connection.appendFrames(login, 0, login.capacity());
+                .replayStart(hasLoggedInBefore ? ReplayStart.START_OF_DAY : options.replayStart())
+                .cancelOnDisconnectMs(options.cancelOnDisconnectMs());
     }
 
     @Override

@@ -11,6 +11,7 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
@@ -114,6 +115,11 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public @Nullable String findPassword(String username) {
         return directory.findPassword(username);
+    }
+
+    @Override
+    public int getOldestProtocolVersion(String username) {
+        return ProtocolVersion.OLDEST;
     }
 
     @Override

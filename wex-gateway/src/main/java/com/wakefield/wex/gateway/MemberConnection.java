@@ -116,7 +116,7 @@ final class MemberConnection implements ConnectionHandler {
     @Override
     public void onFrame(Connection source, Frame frame) {
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
-            login.getRequestRouter().route(frame.decode(requestDecoder).request());
+            login.getRequestRouter().route(frame.decode(requestDecoder));
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
@@ -139,7 +139,7 @@ final class MemberConnection implements ConnectionHandler {
         LoginDecoder request = frame.decode(new LoginDecoder());
         int gracePeriodMs = directory
                 .getPolicy(account.member())
-                .resolveGracePeriodMs(CancelOnDisconnect.decodeGracePeriodMs(frame, request));
+                .resolveGracePeriodMs(CancelOnDisconnect.checkGracePeriodMs(request.cancelOnDisconnectMs()));
         if (request.loginNumber() < 1) {
             throw new ProtocolException("loginNumber " + request.loginNumber() + " is not positive");
         }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -68,8 +69,11 @@ final class MemberLogin {
         acceptTimer.scheduleRepeating(ACCEPT_POLL_INTERVAL_NS);
 
         LoginInputEncoder encoder = new LoginInputEncoder();
-        UnsafeBuffer loginInput = CancelOnDisconnect.allocateLogin(encoder, gracePeriodMs);
-        encoder.session(account.session()).loginNumber(loginNumber).loginToken(loginToken);
+        UnsafeBuffer loginInput = Frame.allocate(encoder);
+        encoder.session(account.session())
+                .loginNumber(loginNumber)
+                .loginToken(loginToken)
+                .cancelOnDisconnectMs(gracePeriodMs);
         for (PartitionClient partition : partitions) {
             if (gracePeriodMs != CancelOnDisconnect.OFF) {
                 partition.setLoginConnected(loginToken, true);

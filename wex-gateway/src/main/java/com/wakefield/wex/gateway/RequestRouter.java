@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -40,7 +41,8 @@ final class RequestRouter {
         inputEncoder.session(account.session()).loginNumber(loginNumber);
     }
 
-    void route(RequestDecoder request) {
+    void route(OrderRequestDecoder message) {
+        RequestDecoder request = message.request();
         boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
         if (readOnly || (takesOrderId && request.orderId() <= 0)) {
             output.refuse(
@@ -52,9 +54,11 @@ final class RequestRouter {
         if (takesOrderId && !knownDuplicate) {
             highestOrderId = request.orderId();
         }
-        Requests.copy(
-                request,
-                inputEncoder.knownDuplicate(Booleans.encode(knownDuplicate)).request());
+        inputEncoder
+                .knownDuplicate(Booleans.encode(knownDuplicate))
+                .highestSentOrderId(message.highestSentOrderId())
+                .firstLoginNumber(message.firstLoginNumber());
+        Requests.copy(request, inputEncoder.request());
         int partition = findPartition(request.symbol());
         if (partition != Directory.UNKNOWN_SYMBOL) {
             if (Requests.isCancel(request.action()) || policy.admitOrder(loop.getNowNs())) {

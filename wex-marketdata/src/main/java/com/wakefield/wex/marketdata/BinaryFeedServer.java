@@ -15,12 +15,12 @@ import com.wakefield.wex.marketdata.link.ChildLinks;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
-import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
 import com.wakefield.wex.protocol.codec.OpenRelayLinkDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
@@ -41,7 +41,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the conflated feed of feed.xml to subscribers and child relays. */
@@ -71,7 +70,6 @@ final class BinaryFeedServer implements Acceptor {
     private final ChildLinks childLinks;
     private final Network.Listener listener;
     private final Timer heartbeatTimer;
-    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private int firstCheckedIndex;
     private Readiness readiness = Readiness.NOT_READY;
@@ -123,6 +121,11 @@ final class BinaryFeedServer implements Acceptor {
     public String findPassword(String username) {
         Account account = accountsByUsername.get(username);
         return account == null ? clusterSecret : account.credentials().password();
+    }
+
+    @Override
+    public int getOldestProtocolVersion(String username) {
+        return accountsByUsername.containsKey(username) ? ProtocolVersion.OLDEST : ProtocolVersion.CURRENT;
     }
 
     @Override
@@ -219,11 +222,11 @@ final class BinaryFeedServer implements Acceptor {
         }
 
         private void sendStatus() {
-            UnsafeBuffer payload = new UnsafeBuffer(readiness == Readiness.LOCAL_OUTAGE ? new byte[] {1} : new byte[0]);
             connection
-                    .append(new FeedStatusEncoder(), payload, 0, payload.capacity())
+                    .append(new FeedStatusEncoder())
                     .tradingDay(tradingDay)
-                    .ready(Booleans.encode(readiness == Readiness.READY));
+                    .ready(Booleans.encode(readiness == Readiness.READY))
+                    .localOutage(Booleans.encode(readiness == Readiness.LOCAL_OUTAGE));
             postponeHeartbeat();
         }
 
@@ -233,7 +236,7 @@ final class BinaryFeedServer implements Acceptor {
             }
             // A subscriber without credit has updates left to read, unless its pongs are lost and it should fail over.
             if (loop.getNowNs() >= heartbeatDueNs && (session == null || session.hasCredit())) {
-                connection.append(heartbeatEncoder);
+                connection.appendHeartbeat();
                 postponeHeartbeat();
             }
         }
@@ -244,12 +247,9 @@ final class BinaryFeedServer implements Acceptor {
 
         private SubscriberSession openSession(Frame frame) {
             OpenFeedDecoder request = frame.decode(new OpenFeedDecoder());
-            int formatVersion = frame.getPayloadLength(request) == 0
-                    ? 1
-                    : frame.getBuffer().getByte(frame.getPayloadOffset(request));
             try {
                 Conflation conflation = new Conflation(request.depth(), request.intervalMs());
-                return conflator.openSession(conflation, frames.getEncodings(formatVersion), this);
+                return conflator.openSession(conflation, frames.getEncodings(request.formatVersion()), this);
             } catch (IllegalArgumentException e) {
                 throw new ProtocolException("OpenFeed: " + e.getMessage());
             }

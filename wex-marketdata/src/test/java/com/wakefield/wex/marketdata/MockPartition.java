@@ -13,6 +13,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -167,7 +168,7 @@ final class MockPartition {
     private void appendEntry(DirectBuffer input) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + input.capacity()]);
         entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity(), LITTLE_ENDIAN);
-        entry.putByte(LogRecord.VERSION_OFFSET, (byte) LogRecord.FORMAT_VERSION);
+        entry.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
         entry.putLong(LogRecord.POSITION_OFFSET, endPosition, LITTLE_ENDIAN);
         entry.putLong(LogRecord.EPOCH_OFFSET, 1, LITTLE_ENDIAN);
         entry.putLong(LogRecord.TIMESTAMP_OFFSET, START_TIME_NS + endPosition, LITTLE_ENDIAN);

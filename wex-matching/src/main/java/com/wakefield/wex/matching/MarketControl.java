@@ -1,7 +1,6 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -66,7 +65,7 @@ final class MarketControl {
         if (input.loginNumber() > session.loginNumber) {
             session.loginNumber = input.loginNumber();
             session.loginToken = input.loginToken();
-            state.setGracePeriodMs(session, CancelOnDisconnect.decodeGracePeriodMs(frame, input));
+            state.setGracePeriodMs(session, input.cancelOnDisconnectMs());
         }
     }
 

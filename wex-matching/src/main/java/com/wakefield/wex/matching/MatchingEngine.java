@@ -79,6 +79,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         reports.setTimestampNs(entry.getTimestampNs());
         // LogRecord.forEachInput has many callers, so the JIT compiler would not inline its handler.
         DirectBuffer buffer = entry.getBuffer();
+        entryInput.setVersion(entry.getFormatVersion());
         int endOffset = entry.getPayloadOffset() + entry.getPayloadLength();
         int offset = requests.addConsecutive(buffer, entry.getPayloadOffset(), endOffset);
         while (offset < endOffset) {

@@ -4,12 +4,14 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Collects consecutive requests, so that their memory is prefetched together, and then applies them in order. */
 final class RequestQueue {
@@ -20,6 +22,8 @@ final class RequestQueue {
             Frame.allocate(new OrderInputEncoder()).getInt(0);
 
     private final Request[] requests = new Request[CAPACITY];
+    private final OrderInputDecoder orderInput = new OrderInputDecoder();
+    private final UnsafeBuffer paddedInput = Frame.allocate(new OrderInputEncoder());
     private final MarketState state;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
@@ -36,14 +40,13 @@ final class RequestQueue {
         Arrays.setAll(requests, index -> new Request());
     }
 
+    /** Adds an {@code OrderInput} of any version. The fields that it lacks are 0. */
     void add(Frame input) {
-        if (input.getLength() < Requests.INPUT_FRAME_LENGTH) {
-            throw new ProtocolException("OrderInput has length " + input.getLength() + ", expected at least "
-                    + Requests.INPUT_FRAME_LENGTH);
-        }
-        DirectBuffer buffer = input.getBuffer();
-        buffer.boundsCheck(input.getOffset(), Requests.INPUT_FRAME_LENGTH);
-        addRequest(buffer.byteArray(), buffer.addressOffset() + input.getOffset());
+        int blockLength = input.getPayloadOffset(orderInput) - input.getOffset() - Frame.HEADER_LENGTH;
+        paddedInput.setMemory(
+                Frame.HEADER_LENGTH + blockLength, OrderInputDecoder.BLOCK_LENGTH - blockLength, (byte) 0);
+        paddedInput.putBytes(0, input.getBuffer(), input.getOffset(), Frame.HEADER_LENGTH + blockLength);
+        addRequest(paddedInput.byteArray(), paddedInput.addressOffset());
     }
 
     /**

@@ -40,9 +40,8 @@ final class InputReceiver {
     }
 
     void onLoginInput(Frame input) {
-        int session = input.decode(loginDecoder).session();
-        boolean hasGracePeriod = CancelOnDisconnect.decodeGracePeriodMs(input, loginDecoder) != CancelOnDisconnect.OFF;
-        append(input, session, input.getPayloadLength(loginDecoder) - (hasGracePeriod ? Integer.BYTES : 0));
+        CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
+        append(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.

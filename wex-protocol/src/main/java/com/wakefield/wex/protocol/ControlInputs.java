@@ -66,8 +66,6 @@ public final class ControlInputs {
     }
 
     private static <T extends MessageEncoderFlyweight> DirectBuffer encodeInput(T encoder, Consumer<T> fieldWriter) {
-        DirectBuffer frame = Frame.allocate(encoder);
-        fieldWriter.accept(encoder);
-        return frame;
+        return Frame.encodeForVersion(encoder, ProtocolVersion.CURRENT, fieldWriter);
     }
 }

@@ -1,6 +1,8 @@
 package com.wakefield.wex.protocol;
 
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -18,6 +20,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  *      4     n  the SBE block
  *    4+n     -  payload, for the messages that have one
  * </pre>
+ *
+ * <p>A block ends after the fields of some schema version, up to the version of its connection or journal entry. Fields
+ * of later versions read as absent. A message with a payload always has the whole block of that version.
  */
 public final class Frame {
     public static final int HEADER_LENGTH = 4;
@@ -29,12 +34,13 @@ public final class Frame {
     private DirectBuffer buffer = new UnsafeBuffer();
     private int offset;
     private int header;
+    private int version = ProtocolVersion.CURRENT;
 
     /** Writes a frame header at {@code offset} and wraps {@code encoder} around the block that follows it. */
     public static <T extends MessageEncoderFlyweight> T encode(
             T encoder, MutableDirectBuffer buffer, int offset, int payloadLength) {
         int length = HEADER_LENGTH + encoder.sbeBlockLength() + payloadLength;
-        buffer.putInt(offset, (encoder.sbeTemplateId() << LENGTH_BITS) | length, ByteOrder.LITTLE_ENDIAN);
+        putHeader(buffer, offset, encoder.sbeTemplateId(), length);
         encoder.wrap(buffer, offset + HEADER_LENGTH);
         return encoder;
     }
@@ -53,6 +59,26 @@ public final class Frame {
         return buffer;
     }
 
+    /** Returns one frame with the fields that {@code fieldWriter} sets, up to those of schema {@code version}. */
+    public static <T extends MessageEncoderFlyweight> UnsafeBuffer encodeForVersion(
+            T encoder, int version, Consumer<T> fieldWriter) {
+        UnsafeBuffer buffer = allocate(encoder);
+        fieldWriter.accept(encoder);
+        int length = HEADER_LENGTH + BlockLengths.getLengths(encoder)[version];
+        putHeader(buffer, 0, encoder.sbeTemplateId(), length);
+        return new UnsafeBuffer(Arrays.copyOf(buffer.byteArray(), length));
+    }
+
+    /** Sets the version of the connection or journal entry whose frames this view wraps from now on. */
+    public Frame setVersion(int version) {
+        this.version = version;
+        return this;
+    }
+
+    public int getVersion() {
+        return version;
+    }
+
     /** Points this view at the frame whose header is at {@code offset}. */
     public Frame wrap(DirectBuffer buffer, int offset) {
         this.buffer = buffer;
@@ -64,14 +90,16 @@ public final class Frame {
     /**
      * Wraps {@code decoder} around this frame's block.
      *
-     * @throws ProtocolException if the frame is shorter than the block
+     * @throws ProtocolException if the frame ends inside the fields of a version
      */
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
-        if (getPayloadLength(decoder) < 0) {
-            throw new ProtocolException("message type " + getType() + " has length " + getLength()
-                    + ", expected at least " + (HEADER_LENGTH + decoder.sbeBlockLength()));
+        if (hasCurrentBlock(decoder)) {
+            decoder.wrap(buffer, offset + HEADER_LENGTH, decoder.sbeBlockLength(), ProtocolVersion.CURRENT);
+        } else {
+            int[] blockLengths = BlockLengths.getLengths(decoder);
+            int blockVersion = findBlockVersion(blockLengths);
+            decoder.wrap(buffer, offset + HEADER_LENGTH, blockLengths[blockVersion], blockVersion);
         }
-        decoder.wrap(buffer, offset + HEADER_LENGTH, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         return decoder;
     }
 
@@ -94,11 +122,11 @@ public final class Frame {
     }
 
     public int getPayloadOffset(MessageDecoderFlyweight decoder) {
-        return offset + HEADER_LENGTH + decoder.sbeBlockLength();
+        return offset + HEADER_LENGTH + getBlockLength(decoder);
     }
 
     public int getPayloadLength(MessageDecoderFlyweight decoder) {
-        return getLength() - HEADER_LENGTH - decoder.sbeBlockLength();
+        return getLength() - HEADER_LENGTH - getBlockLength(decoder);
     }
 
     /** Decodes the payload as UTF-8, with control characters replaced so that the text is safe to log. */
@@ -110,5 +138,34 @@ public final class Frame {
     /** Returns the exception to throw when this frame's type is not valid in the receiver's state. */
     public ProtocolException createUnexpectedTypeException() {
         return new ProtocolException("unexpected message type " + getType());
+    }
+
+    private static void putHeader(MutableDirectBuffer buffer, int offset, int type, int length) {
+        buffer.putInt(offset, (type << LENGTH_BITS) | length, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private boolean hasCurrentBlock(MessageDecoderFlyweight decoder) {
+        return version == ProtocolVersion.CURRENT && getLength() >= HEADER_LENGTH + decoder.sbeBlockLength();
+    }
+
+    private int getBlockLength(MessageDecoderFlyweight decoder) {
+        if (hasCurrentBlock(decoder)) {
+            return decoder.sbeBlockLength();
+        }
+        int[] blockLengths = BlockLengths.getLengths(decoder);
+        return blockLengths[findBlockVersion(blockLengths)];
+    }
+
+    private int findBlockVersion(int[] blockLengths) {
+        int length = getLength() - HEADER_LENGTH;
+        int blockVersion = version;
+        while (blockVersion > 0 && length <= blockLengths[blockVersion - 1] && length < blockLengths[blockVersion]) {
+            blockVersion--;
+        }
+        if (length < blockLengths[blockVersion]) {
+            throw new ProtocolException("message type " + getType() + " has length " + getLength()
+                    + ", expected at least " + (HEADER_LENGTH + blockLengths[blockVersion]));
+        }
+        return blockVersion;
     }
 }

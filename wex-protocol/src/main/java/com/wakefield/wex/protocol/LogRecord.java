@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * offset  size  field
  *      0     4  CRC-32C of the rest of the record
  *      4     3  length of the record, this header included
- *      7     1  format version
+ *      7     1  format version, which is also the {@link ProtocolVersion} of the payload
  *      8     8  position of this record
  *     16     8  epoch of the primary that wrote it
  *     24     8  timestamp, in nanoseconds since 1970
@@ -22,7 +22,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  */
 public final class LogRecord {
-    public static final int FORMAT_VERSION = 1;
     public static final int CHECKSUM_OFFSET = 0;
     public static final int LENGTH_OFFSET = 4;
     public static final int VERSION_OFFSET = 7;
@@ -98,6 +97,7 @@ public final class LogRecord {
     public void forEachInput(Frame input, InputHandler handler) {
         long timestampNs = getTimestampNs();
         int limit = offset + getLength();
+        input.setVersion(getFormatVersion());
         for (int inputOffset = getPayloadOffset(); inputOffset < limit; inputOffset += input.getLength()) {
             handler.onInput(timestampNs, input.wrap(buffer, inputOffset));
         }

@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginDecoder;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -46,5 +52,31 @@ class FrameTest {
         buffer.putStringWithoutLengthUtf8(frame.getPayloadOffset(decoder), "a\nb");
 
         assertThat(frame.getPayloadText(decoder)).isEqualTo("a?b");
+    }
+
+    @Test
+    void shouldReadTheFieldsThatAShorterFrameLacksAsAbsent() {
+        buffer.setMemory(0, 100, (byte) -1);
+        DirectBuffer login = Frame.encodeForVersion(new LoginEncoder(), 0, fields -> fields.loginNumber(7));
+        buffer.putBytes(0, login, 0, login.capacity());
+
+        LoginDecoder decoded = new Frame().wrap(buffer, 0).decode(new LoginDecoder());
+
+        assertThat(login.capacity()).isEqualTo(13);
+        assertThat(decoded.loginNumber()).isEqualTo(7);
+        assertThat(decoded.cancelOnDisconnectMs()).isZero();
+    }
+
+    @Test
+    void shouldTreatBytesAfterTheBlockOfTheFramesVersionAsPayload() {
+        OrderRequestEncoder encoder = Frame.encode(new OrderRequestEncoder(), buffer, 0, 0);
+        encoder.highestSentOrderId(5).request().orderId(3);
+        Frame frame = new Frame().wrap(buffer, 0);
+        OrderRequestDecoder request = new OrderRequestDecoder();
+
+        assertThat(frame.decode(request).highestSentOrderId()).isEqualTo(5);
+        assertThat(frame.setVersion(1).decode(request).highestSentOrderId()).isZero();
+        assertThat(request.request().orderId()).isEqualTo(3);
+        assertThat(frame.getPayloadOffset(request)).isEqualTo(Frame.HEADER_LENGTH + RequestDecoder.ENCODED_LENGTH);
     }
 }

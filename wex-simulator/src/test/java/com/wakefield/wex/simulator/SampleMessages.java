@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookCodec;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.AppendAckEncoder;
@@ -167,7 +168,8 @@ final class SampleMessages {
 
     private static List<byte[]> createSubscriberMessages() {
         return List.of(
-                encode(new OpenFeedEncoder(), open -> open.depth((short) Book.MAX_DEPTH)),
+                Frame.encodeForVersion(new OpenFeedEncoder(), 0, open -> open.depth((short) Book.MAX_DEPTH))
+                        .byteArray(),
                 encode(new SubscribeBookEncoder(), subscribe -> subscribe.symbol(SYMBOL)),
                 encode(new FeedPongEncoder(), pong -> pong.position(1)),
                 encode(new UnsubscribeBookEncoder(), unsubscribe -> unsubscribe.symbol(Symbols.ALL)));

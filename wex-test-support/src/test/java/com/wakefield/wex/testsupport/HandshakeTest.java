@@ -5,9 +5,11 @@ import static com.wakefield.wex.testsupport.ConnectionTest.OPTIONS;
 import static com.wakefield.wex.testsupport.ConnectionTest.TIMEOUT;
 import static com.wakefield.wex.testsupport.RecordingHandler.CREDENTIALS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.AuthenticatedEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
@@ -15,6 +17,9 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
+import java.security.GeneralSecurityException;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -54,7 +59,7 @@ class HandshakeTest {
     void shouldNeitherTrustNorSendThePasswordToAServerThatDoesNotKnowIt() {
         ChallengeEncoder challenge = new ChallengeEncoder();
         DirectBuffer challengeFrame = Frame.allocate(challenge);
-        challenge.protocolVersion(1);
+        challenge.protocolVersion(ProtocolVersion.OLDEST).newestProtocolVersion(ProtocolVersion.CURRENT);
         serverLoop.getNetwork().listen(ENDPOINT, socket -> {
             rawPeer = new RawSocket(socket);
             rawPeer.send(challengeFrame.byteArray());
@@ -75,7 +80,33 @@ class HandshakeTest {
         DirectBuffer responseFrame = Frame.allocate(response);
         response.protocolVersion(99);
 
-        assertThat(repeatUntilClosed(responseFrame)).contains("protocol version is 99, expected 1");
+        assertThat(repeatUntilClosed(responseFrame)).contains("protocol version is 99, expected 1 to 2");
+    }
+
+    @Test
+    void shouldRefuseAServerOfAnOlderVersion() {
+        DirectBuffer challenge = Frame.encodeForVersion(new ChallengeEncoder(), 1, fields -> fields.protocolVersion(1));
+        serverLoop.getNetwork().listen(ENDPOINT, socket -> new RawSocket(socket).send(challenge.byteArray()));
+
+        clientLoop.connect(ENDPOINT, OPTIONS, CREDENTIALS, client);
+        simulation.runUntil(client::hasClosed, TIMEOUT);
+
+        assertThat(client.closeReasons).containsExactly(DisconnectReason.UNSUPPORTED_VERSION);
+        assertThat(client.closeMessage).isEqualTo("user needs protocol version 2, but the server has version 1");
+    }
+
+    @Test
+    void shouldRefuseANodeOfAnOlderVersionByName() throws GeneralSecurityException {
+        serverLoop.listen(ENDPOINT, OPTIONS, server);
+        rawPeer = new RawSocket(clientLoop.getNetwork().connect(ENDPOINT));
+
+        simulation.runUntil(rawPeer::hasInput, TIMEOUT);
+
+        rawPeer.send(encodeResponse(rawPeer.getCloseText().getBytes(ISO_8859_1), 1));
+        simulation.runUntil(rawPeer::isClosed, TIMEOUT);
+
+        assertThat(server.openCount).isZero();
+        assertThat(rawPeer.getCloseText()).contains("user has protocol version 1, but this port needs version 2");
     }
 
     @Test
@@ -99,6 +130,22 @@ class HandshakeTest {
     @Test
     void shouldNotLetHeartbeatsExtendTheHandshakeTimeout() {
         assertThat(repeatUntilClosed(Frame.allocate(new HeartbeatEncoder()))).contains("no handshake within 1000 ms");
+    }
+
+    /** Answers {@code challenge} with a client nonce of zeros. */
+    private static byte[] encodeResponse(byte[] challenge, int protocolVersion) throws GeneralSecurityException {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(CREDENTIALS.password().getBytes(UTF_8), mac.getAlgorithm()));
+        int nonceLength = ChallengeEncoder.serverNonceLength();
+        mac.update("wex-client".getBytes(UTF_8));
+        mac.update(challenge, Frame.HEADER_LENGTH + ChallengeEncoder.serverNonceEncodingOffset(), nonceLength);
+        mac.update(new byte[nonceLength]);
+        byte[] signature = mac.doFinal(CREDENTIALS.username().getBytes(UTF_8));
+        return Frames.encode(
+                new ChallengeResponseEncoder(),
+                response -> response.protocolVersion(protocolVersion)
+                        .username(CREDENTIALS.username())
+                        .putSignature(signature, 0, signature.length));
     }
 
     /** Sends {@code bytes} to a server every 50 ms instead of authenticating, and returns the server's output. */

@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport;
 
+import com.wakefield.wex.protocol.ProtocolVersion;
 import org.jspecify.annotations.Nullable;
 
 /** The application behind a listening socket. */
@@ -7,6 +8,11 @@ public interface Acceptor {
     /** Returns the password of {@code username}, or null if that user may not connect here. */
     @Nullable
     String findPassword(String username);
+
+    /** Returns the oldest protocol version that {@code username} may use. Nodes must all have the current one. */
+    default int getOldestProtocolVersion(String username) {
+        return ProtocolVersion.CURRENT;
+    }
 
     /** Returns the handler of a connection that has authenticated as {@code username}. */
     ConnectionHandler accept(Connection connection, String username);

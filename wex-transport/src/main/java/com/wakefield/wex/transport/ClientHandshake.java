@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.AuthenticatedDecoder;
 import com.wakefield.wex.protocol.codec.ChallengeDecoder;
 import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
@@ -42,23 +43,29 @@ final class ClientHandshake implements ConnectionHandler {
     }
 
     private void onChallenge(Connection connection, ChallengeDecoder challenge) {
-        if (Signer.checkVersion(connection, challenge.protocolVersion())) {
-            challenge.getServerNonce(serverNonce, 0, serverNonce.length);
-            connection
-                    .append(new ChallengeResponseEncoder())
-                    .protocolVersion(Signer.PROTOCOL_VERSION)
-                    .putClientNonce(clientNonce, 0, Signer.NONCE_LENGTH)
-                    .username(credentials.username())
-                    .putSignature(sign(Signer.CLIENT_LABEL), 0, Signer.SIGNATURE_LENGTH);
-            expectedType = AuthenticatedDecoder.TEMPLATE_ID;
+        int serverVersion = Math.max(challenge.protocolVersion(), challenge.newestProtocolVersion());
+        if (serverVersion < ProtocolVersion.CURRENT) {
+            connection.disconnect(
+                    DisconnectReason.UNSUPPORTED_VERSION,
+                    credentials.username() + " needs protocol version " + ProtocolVersion.CURRENT
+                            + ", but the server has version " + serverVersion);
+            return;
         }
+        challenge.getServerNonce(serverNonce, 0, serverNonce.length);
+        connection
+                .append(new ChallengeResponseEncoder())
+                .protocolVersion(ProtocolVersion.CURRENT)
+                .putClientNonce(clientNonce, 0, Signer.NONCE_LENGTH)
+                .username(credentials.username())
+                .putSignature(sign(Signer.CLIENT_LABEL), 0, Signer.SIGNATURE_LENGTH);
+        expectedType = AuthenticatedDecoder.TEMPLATE_ID;
     }
 
     private void onAuthenticated(Connection connection, AuthenticatedDecoder authenticated) {
         byte[] signature = new byte[Signer.SIGNATURE_LENGTH];
         authenticated.getSignature(signature, 0, signature.length);
         if (MessageDigest.isEqual(sign(Signer.SERVER_LABEL), signature)) {
-            connection.completeHandshake(() -> handler);
+            connection.completeHandshake(ProtocolVersion.CURRENT, () -> handler);
         } else {
             connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "the server's signature is wrong");
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.DisconnectDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -28,6 +29,9 @@ public final class Connection {
     private static final int MAX_HANDSHAKE_FRAME_LENGTH = 1024;
     private static final int MAX_DISCONNECT_MESSAGE_LENGTH = 512;
 
+    /** Without {@code replyCount}, which would make it a probe. */
+    private static final DirectBuffer HEARTBEAT = Frame.encodeForVersion(new HeartbeatEncoder(), 0, heartbeat -> {});
+
     private enum State {
         AUTHENTICATING,
         OPEN,
@@ -39,12 +43,12 @@ public final class Connection {
     private final ConnectionOptions options;
     private final OutputBuffer output = new OutputBuffer();
     private final FrameReader.PartialFrame partialFrame = new FrameReader.PartialFrame();
-    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
     private final RoundTripProbe probe = new RoundTripProbe(this);
     private final SocketHandler socketHandler = new SocketHandler();
     private final Timer heartbeatTimer;
     private ConnectionHandler handler;
     private State state = State.AUTHENTICATING;
+    private int protocolVersion = ProtocolVersion.CURRENT;
     private boolean flushScheduled;
     private boolean prioritized;
     private boolean startsProbes;
@@ -66,7 +70,7 @@ public final class Connection {
         socket.setHandler(socketHandler);
     }
 
-    /** Appends a message. The caller must set every field of {@code encoder} before it uses this connection again. */
+    /** Appends a message. Its fields are 0 until the caller sets them, before it uses this connection again. */
     public <T extends MessageEncoderFlyweight> T append(T encoder) {
         return append(encoder, 0);
     }
@@ -76,6 +80,7 @@ public final class Connection {
      */
     public <T extends MessageEncoderFlyweight> T append(T encoder, int payloadLength) {
         int offset = claim(Frame.HEADER_LENGTH + encoder.sbeBlockLength() + payloadLength);
+        output.getBuffer().setMemory(offset + Frame.HEADER_LENGTH, encoder.sbeBlockLength(), (byte) 0);
         return Frame.encode(encoder, output.getBuffer(), offset, payloadLength);
     }
 
@@ -84,6 +89,10 @@ public final class Connection {
         append(encoder, length);
         output.getBuffer().putBytes(encoder.offset() + encoder.sbeBlockLength(), payload, offset, length);
         return encoder;
+    }
+
+    public void appendHeartbeat() {
+        appendFrames(HEARTBEAT, 0, HEARTBEAT.capacity());
     }
 
     /** Appends whole frames that are already encoded. */
@@ -163,6 +172,11 @@ public final class Connection {
         return state == State.OPEN;
     }
 
+    /** Returns the version that the handshake agreed on. The peer knows no message type of a later version. */
+    public int getProtocolVersion() {
+        return protocolVersion;
+    }
+
     /** See {@link Socket#isConnecting}. */
     public boolean isConnecting() {
         return socket.isConnecting();
@@ -201,7 +215,8 @@ public final class Connection {
         startsProbes = true;
     }
 
-    void completeHandshake(Supplier<ConnectionHandler> handlerFactory) {
+    void completeHandshake(int agreedVersion, Supplier<ConnectionHandler> handlerFactory) {
+        protocolVersion = agreedVersion;
         state = State.OPEN;
         lastFrameNs = loop.getNowNs();
         handler = handlerFactory.get();
@@ -295,7 +310,7 @@ public final class Connection {
             long timeoutMs = NANOSECONDS.toMillis(options.idleTimeoutNs());
             disconnect(DisconnectReason.TIMEOUT, "no " + expected + " within " + timeoutMs + " ms");
         } else if (state == State.OPEN && !wroteSinceHeartbeatCheck && output.getPendingBytes() == 0) {
-            append(heartbeatEncoder);
+            appendHeartbeat();
             flush();
         }
         wroteSinceHeartbeatCheck = false;

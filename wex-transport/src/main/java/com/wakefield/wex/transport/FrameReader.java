@@ -53,6 +53,7 @@ final class FrameReader {
     private int dispatchFrames(DirectBuffer source, int limit, Connection connection) {
         int offset = 0;
         while (limit - offset >= Frame.HEADER_LENGTH && !connection.isClosed()) {
+            frame.setVersion(connection.getProtocolVersion());
             int length = frame.wrap(source, offset).getLength();
             if (length < Frame.HEADER_LENGTH || length > connection.getMaxFrameLength()) {
                 throw new ProtocolException("frame length " + length + " is outside the range " + Frame.HEADER_LENGTH

@@ -1,10 +1,11 @@
 package com.wakefield.wex.transport;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.HeartbeatDecoder;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 
 /**
- * Measures the lowest round-trip time of a connection, at both ends. A probe is a heartbeat whose one payload byte is
+ * Measures the lowest round-trip time of a connection, at both ends. A probe is a heartbeat whose {@code replyCount} is
  * the number of replies that are still to follow. Only the connecting end starts probes, so a client that does not know
  * them never receives one.
  */
@@ -19,6 +20,7 @@ final class RoundTripProbe {
 
     private final Connection connection;
     private final HeartbeatEncoder encoder = new HeartbeatEncoder();
+    private final HeartbeatDecoder decoder = new HeartbeatDecoder();
     private boolean awaitingReply;
     private long sentNs;
     private int sampleCount;
@@ -40,7 +42,8 @@ final class RoundTripProbe {
     }
 
     void onHeartbeat(Frame heartbeat, long nowNs) {
-        if (heartbeat.getLength() == Frame.HEADER_LENGTH) {
+        int replyCount = heartbeat.decode(decoder).replyCount();
+        if (replyCount == HeartbeatDecoder.replyCountNullValue()) {
             return;
         }
         if (awaitingReply) {
@@ -48,14 +51,13 @@ final class RoundTripProbe {
             sampleCount++;
             minRoundTripNs = Math.min(minRoundTripNs, nowNs - sentNs);
         }
-        int replyCount = heartbeat.getBuffer().getByte(heartbeat.getOffset() + Frame.HEADER_LENGTH);
         if (replyCount > 0 && replyCount <= REPLY_COUNT) {
             sendProbe(replyCount - 1, nowNs);
         }
     }
 
     private void sendProbe(int replyCount, long nowNs) {
-        connection.append(encoder, Byte.BYTES).buffer().putByte(encoder.offset(), (byte) replyCount);
+        connection.append(encoder).replyCount((short) replyCount);
         awaitingReply = replyCount > 0;
         sentNs = nowNs;
     }

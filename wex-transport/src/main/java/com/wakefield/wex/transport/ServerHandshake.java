@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.AuthenticatedEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeResponseDecoder;
@@ -8,9 +9,13 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Handles an accepted connection until the client has answered the challenge. */
 final class ServerHandshake implements ConnectionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerHandshake.class);
+
     private final Signer signer;
     private final Acceptor acceptor;
     private final UnauthenticatedConnections<Connection> unauthenticated;
@@ -31,7 +36,8 @@ final class ServerHandshake implements ConnectionHandler {
         unauthenticated.add(connection);
         connection
                 .append(new ChallengeEncoder())
-                .protocolVersion(Signer.PROTOCOL_VERSION)
+                .protocolVersion(ProtocolVersion.OLDEST)
+                .newestProtocolVersion(ProtocolVersion.CURRENT)
                 .putServerNonce(serverNonce, 0, Signer.NONCE_LENGTH);
     }
 
@@ -41,7 +47,12 @@ final class ServerHandshake implements ConnectionHandler {
             throw frame.createUnexpectedTypeException();
         }
         ChallengeResponseDecoder response = frame.decode(new ChallengeResponseDecoder());
-        if (!Signer.checkVersion(connection, response.protocolVersion())) {
+        int version = response.protocolVersion();
+        if (version < ProtocolVersion.OLDEST || version > ProtocolVersion.CURRENT) {
+            connection.disconnect(
+                    DisconnectReason.UNSUPPORTED_VERSION,
+                    "protocol version is " + version + ", expected " + ProtocolVersion.OLDEST + " to "
+                            + ProtocolVersion.CURRENT);
             return;
         }
         byte[] clientNonce = new byte[Signer.NONCE_LENGTH];
@@ -57,10 +68,18 @@ final class ServerHandshake implements ConnectionHandler {
             connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "unknown username or wrong password");
             return;
         }
+        int oldestVersion = acceptor.getOldestProtocolVersion(username);
+        if (version < oldestVersion) {
+            String cause =
+                    username + " has protocol version " + version + ", but this port needs version " + oldestVersion;
+            LOG.warn("refused a connection: {}", cause);
+            connection.disconnect(DisconnectReason.UNSUPPORTED_VERSION, cause);
+            return;
+        }
         byte[] serverSignature = signer.sign(Signer.SERVER_LABEL, serverNonce, clientNonce, username, password);
         connection.append(new AuthenticatedEncoder()).putSignature(serverSignature, 0, Signer.SIGNATURE_LENGTH);
         unauthenticated.remove(connection);
-        connection.completeHandshake(() -> acceptor.accept(connection, username));
+        connection.completeHandshake(version, () -> acceptor.accept(connection, username));
     }
 
     @Override

@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.codec.AuthenticatedEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeEncoder;
-import com.wakefield.wex.protocol.codec.DisconnectReason;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Computes the HMAC-SHA256 signatures of the handshake; see docs/order-protocol.md. */
 final class Signer {
-    /** The version of every wire message. Both ends of a connection must have the same. */
-    static final int PROTOCOL_VERSION = 1;
-
     static final String CLIENT_LABEL = "wex-client";
     static final String SERVER_LABEL = "wex-server";
     static final int NONCE_LENGTH = ChallengeEncoder.serverNonceLength();
@@ -29,16 +25,6 @@ final class Signer {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK does not provide " + ALGORITHM, e);
         }
-    }
-
-    /** Returns whether {@code protocolVersion} is supported, and disconnects {@code connection} if it is not. */
-    static boolean checkVersion(Connection connection, int protocolVersion) {
-        if (protocolVersion != PROTOCOL_VERSION) {
-            connection.disconnect(
-                    DisconnectReason.UNSUPPORTED_VERSION,
-                    "protocol version is " + protocolVersion + ", expected " + PROTOCOL_VERSION);
-        }
-        return protocolVersion == PROTOCOL_VERSION;
     }
 
     byte[] sign(String label, byte[] serverNonce, byte[] clientNonce, String username, String password) {

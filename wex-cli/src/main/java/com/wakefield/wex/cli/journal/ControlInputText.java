@@ -27,7 +27,7 @@ record ControlInputText(int session, long symbol, String text) {
         return switch (input.getType()) {
             case LoginInputDecoder.TEMPLATE_ID -> {
                 LoginInputDecoder login = input.decode(new LoginInputDecoder());
-                int gracePeriodMs = CancelOnDisconnect.decodeGracePeriodMs(input, login);
+                int gracePeriodMs = login.cancelOnDisconnectMs();
                 String option =
                         gracePeriodMs == CancelOnDisconnect.OFF ? "" : " cancel_on_disconnect_ms=" + gracePeriodMs;
                 yield describeSessionInput("login", login.session(), " login_number=" + login.loginNumber() + option);

@@ -17,7 +17,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,7 +214,8 @@ public final class FeedClient implements AutoCloseable {
         public void onActivate(Connection connection) {
             retransmissionAllowance.onNewConnection();
             connection
-                    .append(new OpenFeedEncoder(), new UnsafeBuffer(new byte[] {BookCodec.FORMAT_VERSION}), 0, 1)
+                    .append(new OpenFeedEncoder())
+                    .formatVersion(BookCodec.FORMAT_VERSION)
                     .intervalMs(conflation.intervalMs())
                     .depth((short) conflation.depth());
             subscriptions.values().forEach(FeedClient.this::requestImage);

@@ -312,8 +312,7 @@ public final class FeedConnector implements AutoCloseable {
 
         private void onStatus(Frame frame) {
             FeedStatusDecoder status = frame.decode(new FeedStatusDecoder());
-            hasLocalOutage = frame.getPayloadLength(status) > 0
-                    && frame.getBuffer().getByte(frame.getPayloadOffset(status)) != 0;
+            hasLocalOutage = Booleans.decode(status.localOutage());
             serverReady = Booleans.decode(status.ready());
             if (status.tradingDay() != tradingDay) {
                 connection.disconnect(

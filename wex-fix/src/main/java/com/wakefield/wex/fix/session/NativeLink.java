@@ -24,7 +24,6 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,12 +123,11 @@ final class NativeLink implements ConnectionHandler {
                 : Math.min(
                         state.getCancelOnDisconnectMs() + CANCEL_ON_DISCONNECT_MARGIN_MS,
                         CancelOnDisconnect.MAX_GRACE_PERIOD_MS);
-        LoginEncoder login = new LoginEncoder();
-        DirectBuffer frame = CancelOnDisconnect.allocateLogin(login, gracePeriodMs);
-        login.tradingDay(server.getDirectory().getTradingDay())
+        opened.append(new LoginEncoder())
+                .tradingDay(server.getDirectory().getTradingDay())
                 .loginNumber(state.getLoginNumber())
-                .replayStart(ReplayStart.START_OF_DAY);
-        opened.appendFrames(frame, 0, frame.capacity());
+                .replayStart(ReplayStart.START_OF_DAY)
+                .cancelOnDisconnectMs(gracePeriodMs);
         replayingPartitions.set(
                 0, replayEndsByPartition.length, account.protocol().isTrading());
     }

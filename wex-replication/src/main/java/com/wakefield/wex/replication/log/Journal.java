@@ -2,6 +2,7 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
@@ -72,6 +73,7 @@ public final class Journal extends CachedLog {
         store(getCache()
                 .seal(
                         getCacheOffset(position),
+                        ProtocolVersion.CURRENT,
                         openPayloadLength,
                         position,
                         epoch,

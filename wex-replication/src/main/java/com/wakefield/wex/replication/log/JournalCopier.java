@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import org.agrona.DirectBuffer;
@@ -34,6 +35,7 @@ public final class JournalCopier implements AutoCloseable {
         batch.getBuffer().putBytes(batchLength + LogRecord.HEADER_LENGTH, input, 0, input.capacity());
         LogRecord entry = batch.seal(
                 batchLength,
+                ProtocolVersion.CURRENT,
                 input.capacity(),
                 index.getEndPosition(),
                 epoch,

@@ -14,6 +14,9 @@ import org.agrona.DirectBuffer;
  * again from the last snapshot, so they are written in the background and synced only for a snapshot.
  */
 public final class OutputLog extends CachedLog implements OutputAppender {
+    /** Replicas derive these records at different times, so the version changes only with their content. */
+    private static final int FORMAT_VERSION = 1;
+
     private static final int MAX_WRITE_LENGTH = 1 << 20;
     private static final long MAX_WRITE_DELAY_NS = MILLISECONDS.toNanos(100);
 
@@ -47,8 +50,9 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         }
         int cacheOffset = getCacheOffset(position);
         getCache().getBuffer().putBytes(cacheOffset + LogRecord.HEADER_LENGTH, payload, offset, length);
-        advanceEndPosition(
-                getCache().seal(cacheOffset, length, position, 0, 0, 0).getLength());
+        advanceEndPosition(getCache()
+                .seal(cacheOffset, FORMAT_VERSION, length, position, 0, 0, 0)
+                .getLength());
         return position;
     }
 

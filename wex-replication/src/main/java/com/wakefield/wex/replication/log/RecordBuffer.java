@@ -72,10 +72,17 @@ public final class RecordBuffer {
     }
 
     /** Writes the header for the payload that already follows {@code offset}. */
-    LogRecord seal(int offset, int payloadLength, long position, long epoch, long timestampNs, int previousChecksum) {
+    LogRecord seal(
+            int offset,
+            int formatVersion,
+            int payloadLength,
+            long position,
+            long epoch,
+            long timestampNs,
+            int previousChecksum) {
         int length = LogRecord.HEADER_LENGTH + payloadLength;
         buffer.putInt(offset + LogRecord.LENGTH_OFFSET, length, LITTLE_ENDIAN);
-        buffer.putByte(offset + LogRecord.VERSION_OFFSET, (byte) LogRecord.FORMAT_VERSION);
+        buffer.putByte(offset + LogRecord.VERSION_OFFSET, (byte) formatVersion);
         buffer.putLong(offset + LogRecord.POSITION_OFFSET, position, LITTLE_ENDIAN);
         buffer.putLong(offset + LogRecord.EPOCH_OFFSET, epoch, LITTLE_ENDIAN);
         buffer.putLong(offset + LogRecord.TIMESTAMP_OFFSET, timestampNs, LITTLE_ENDIAN);

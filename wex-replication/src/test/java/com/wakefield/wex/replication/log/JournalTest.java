@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
@@ -89,7 +90,7 @@ class JournalTest {
     @Test
     void shouldRefuseAReceivedEntryThatIsDamaged() {
         RecordBuffer entry = new RecordBuffer(100);
-        entry.seal(0, 100 - LogRecord.HEADER_LENGTH, 0, 1, 0, 0);
+        entry.seal(0, ProtocolVersion.CURRENT, 100 - LogRecord.HEADER_LENGTH, 0, 1, 0, 0);
         entry.getBuffer().putByte(50, (byte) 1);
 
         assertThatThrownBy(() -> journal.appendEntries(entry.getBuffer(), 0, 100))
@@ -205,7 +206,7 @@ class JournalTest {
         disk.flipBit(FIRST_SEGMENT, LogRecord.VERSION_OFFSET, 3);
         rewriteChecksum(FIRST_SEGMENT, 0, ENTRY_LENGTH, LITTLE_ENDIAN);
 
-        assertThatThrownBy(this::restartProcess).hasMessageContaining("a log record has format version 9");
+        assertThatThrownBy(this::restartProcess).hasMessageContaining("a log record has format version 10");
     }
 
     @Test
