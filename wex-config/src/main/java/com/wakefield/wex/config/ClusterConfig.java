@@ -11,13 +11,12 @@ import java.util.Objects;
 /**
  * Everything that a node reads from the cluster directory.
  *
- * @param tradingDay YYYYMMDD
  * @param clusterSecret the password of links between nodes. It depends on the day, so nodes of two days never connect
  * @param members the rows of members.csv; see {@link #getMemberRules}
  * @param revision see {@link ConfigFiles#revision}
  */
 public record ClusterConfig(
-        int tradingDay,
+        ClusterDay day,
         ClusterSettings settings,
         List<NodeConfig> nodes,
         List<Listing> listings,
@@ -43,49 +42,42 @@ public record ClusterConfig(
             List<Listing> listings,
             List<Account> accounts,
             String clusterSecret) {
-        this(tradingDay, settings, nodes, listings, accounts, clusterSecret, TlsSettings.NONE, List.of(), List.of(), 0);
+        this(
+                ClusterDay.fromDate(ClusterDay.NO_CLUSTER_ID, tradingDay),
+                settings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                TlsSettings.NONE,
+                List.of(),
+                List.of(),
+                0);
+    }
+
+    /** Returns the date of {@link #day} as YYYYMMDD. */
+    public int tradingDay() {
+        return day.tradingDay();
+    }
+
+    public ClusterConfig withDay(ClusterDay newDay) {
+        return new ClusterConfig(
+                newDay, settings, nodes, listings, accounts, clusterSecret, tls, members, startOfDayCommands, revision);
     }
 
     public ClusterConfig withAccounts(List<Account> newAccounts) {
         return new ClusterConfig(
-                tradingDay,
-                settings,
-                nodes,
-                listings,
-                newAccounts,
-                clusterSecret,
-                tls,
-                members,
-                startOfDayCommands,
-                revision);
+                day, settings, nodes, listings, newAccounts, clusterSecret, tls, members, startOfDayCommands, revision);
     }
 
     public ClusterConfig withMembers(List<MemberRules> newMembers) {
         return new ClusterConfig(
-                tradingDay,
-                settings,
-                nodes,
-                listings,
-                accounts,
-                clusterSecret,
-                tls,
-                newMembers,
-                startOfDayCommands,
-                revision);
+                day, settings, nodes, listings, accounts, clusterSecret, tls, newMembers, startOfDayCommands, revision);
     }
 
     public ClusterConfig withTls(TlsSettings newTls) {
         return new ClusterConfig(
-                tradingDay,
-                settings,
-                nodes,
-                listings,
-                accounts,
-                clusterSecret,
-                newTls,
-                members,
-                startOfDayCommands,
-                revision);
+                day, settings, nodes, listings, accounts, clusterSecret, newTls, members, startOfDayCommands, revision);
     }
 
     public int getPartitionCount() {
@@ -173,6 +165,6 @@ public record ClusterConfig(
 
     @Override
     public String toString() {
-        return "cluster of " + nodes.size() + " nodes on trading day " + tradingDay;
+        return "cluster of " + nodes.size() + " nodes on trading day " + tradingDay();
     }
 }

@@ -42,9 +42,10 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     /** Writes a new cluster's files, with balanced {@code listings} and random credentials. It overwrites nothing. */
     public static ClusterDirectory create(
             Path path, ClusterFile clusterFile, List<Listing> listings, int sessionCount, int fixSessionCount) {
-        ClusterDirectory directory = new ClusterDirectory(path, clusterFile);
-        directory.requireUnused();
         SecureRandom random = new SecureRandom();
+        ClusterDay firstDay = new ClusterDay(random.nextLong(1, Long.MAX_VALUE), 1, clusterFile.tradingDay());
+        ClusterDirectory directory = new ClusterDirectory(path, clusterFile.withDay(firstDay));
+        directory.requireUnused();
         List<Account> accounts = Accounts.generate(sessionCount, fixSessionCount, random);
         int partitionCount = NodeCounts.of(clusterFile.nodes()).partitions();
         FileSystemDisk disk = new FileSystemDisk(path);
@@ -54,7 +55,7 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
         OperatorsFile.write(
                 path.resolve(OperatorsFile.NAME),
                 List.of(new Credentials(OperatorsFile.FIRST_OPERATOR, Secrets.generateSecret())));
-        clusterFile.write(path.resolve(ClusterFile.NAME));
+        directory.clusterFile.write(path.resolve(ClusterFile.NAME));
         disk.syncDirectory();
         return directory;
     }
@@ -85,17 +86,29 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     private ClusterConfig loadConfigWith(List<Account> accounts) {
         int partitionCount = NodeCounts.of(getNodes()).partitions();
+        ClusterDay day = readDay();
         return new ClusterConfig(
-                clusterFile.tradingDay(),
+                day,
                 clusterFile.settings(),
                 getNodes(),
                 SymbolsFile.readAssigned(path.resolve(SymbolsFile.NAME), partitionCount),
                 accounts,
-                deriveSecret("wex-day-" + clusterFile.tradingDay()),
+                deriveSecret("wex-day-" + day.formatClusterId() + "-" + day.dayCounter() + "-" + day.tradingDay()),
                 clusterFile.tls(),
                 MembersFile.read(path.resolve(MembersFile.NAME), accounts),
                 StartOfDayFile.read(path.resolve(StartOfDayFile.NAME)),
                 ConfigFiles.readRevision(path));
+    }
+
+    /**
+     * Returns the day of the cluster file. The ID that a file of version 1 lacks is derived from the cluster secret.
+     */
+    public ClusterDay readDay() {
+        ClusterDay day = clusterFile.day();
+        return day.clusterId() == ClusterDay.NO_CLUSTER_ID
+                ? ClusterDay.fromDate(
+                        HexFormat.fromHexDigitsToLong(deriveSecret("wex-cluster-id"), 0, 16), day.tradingDay())
+                : day;
     }
 
     public List<NodeConfig> getNodes() {
@@ -125,6 +138,11 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     /** Returns the parent of the nodes' data directories of an earlier day. */
     public Path getPastDayDataRoot(int tradingDay) {
         return getDataRoot().resolve(Integer.toString(tradingDay));
+    }
+
+    /** Returns the directory, outside the data root, in which replicas record that their set has begun a day. */
+    public Path getStartRecordDirectory() {
+        return path.resolve("started");
     }
 
     public Path getLogDirectory() {

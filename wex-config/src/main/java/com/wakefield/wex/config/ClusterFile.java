@@ -1,22 +1,24 @@
 package com.wakefield.wex.config;
 
-import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
-
 import java.nio.file.Path;
 import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.tomlj.Toml;
 
 /**
  * The content of cluster.toml.
  *
- * @param tradingDay YYYYMMDD
+ * @param lastTradedDay the latest earlier day that had orders, as YYYYMMDD, or 0 if none is known
  * @param dataRoot the parent of the nodes' data directories; a relative path starts at the cluster directory
  * @param archiveRoot the parent of the directories that replicas move compressed segments to, resolved likewise
  */
 public record ClusterFile(
-        int tradingDay,
+        ClusterDay day,
+        int lastTradedDay,
         Path dataRoot,
         Optional<Path> archiveRoot,
         ClusterSettings settings,
@@ -25,26 +27,36 @@ public record ClusterFile(
     public static final String NAME = "cluster.toml";
     public static final Path DEFAULT_DATA_ROOT = Path.of("data");
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int VERSION_WITHOUT_IDENTITY = 1;
+    private static final Pattern VERSION_1_LINE = Pattern.compile("(?m)^\\h*[\"']?version[\"']?\\h*=\\h*1\\b.*\\R");
 
     public ClusterFile {
         nodes = List.copyOf(nodes);
     }
 
-    /** Describes a cluster without an archive and without TLS. */
+    /** Describes a cluster without an ID, an archive or TLS. */
     public ClusterFile(int tradingDay, Path dataRoot, ClusterSettings settings, List<NodeConfig> nodes) {
-        this(tradingDay, dataRoot, Optional.empty(), settings, nodes, TlsSettings.NONE);
+        this(
+                ClusterDay.fromDate(ClusterDay.NO_CLUSTER_ID, tradingDay),
+                0,
+                dataRoot,
+                Optional.empty(),
+                settings,
+                nodes,
+                TlsSettings.NONE);
     }
 
     /** Reads and validates {@code file}, or throws an {@link InputException}. */
     public static ClusterFile read(Path file) {
         TomlSection root = TomlSection.parse(file);
         int version = root.getInt("version", 1, Integer.MAX_VALUE);
-        if (version != VERSION) {
+        if (version > VERSION) {
             throw root.createError("version", "version " + version + " is not supported; expected " + VERSION);
         }
         ClusterFile clusterFile = new ClusterFile(
-                readTradingDay(root),
+                readDay(root, version),
+                root.hasKey("last_traded_day") ? readDate(root, "last_traded_day") : 0,
                 readPath(root, "data_root").orElse(DEFAULT_DATA_ROOT),
                 readPath(root, "archive_root"),
                 root.hasKey("settings") ? SettingsTable.read(root.getTable("settings")) : ClusterSettings.DEFAULTS,
@@ -56,8 +68,9 @@ public record ClusterFile(
 
     public void write(Path file) {
         StringBuilder text = new StringBuilder()
-                .append("version = " + VERSION + "\n")
-                .append("trading_day = " + tradingDay + "\n")
+                .append(formatIdentity(day))
+                .append("trading_day = " + tradingDay() + "\n")
+                .append(lastTradedDay == 0 ? "" : "last_traded_day = " + lastTradedDay + "\n")
                 .append(formatPath("data_root", dataRoot))
                 .append(archiveRoot
                         .map(path -> formatPath("archive_root", path))
@@ -68,16 +81,25 @@ public record ClusterFile(
         TextFiles.write(file, text);
     }
 
-    public ClusterFile withTradingDay(int newTradingDay) {
-        return new ClusterFile(newTradingDay, dataRoot, archiveRoot, settings, nodes, tls);
+    /** Returns the date of {@link #day} as YYYYMMDD. */
+    public int tradingDay() {
+        return day.tradingDay();
+    }
+
+    public ClusterFile withDay(ClusterDay newDay) {
+        return new ClusterFile(newDay, lastTradedDay, dataRoot, archiveRoot, settings, nodes, tls);
+    }
+
+    public ClusterFile withLastTradedDay(int newLastTradedDay) {
+        return new ClusterFile(day, newLastTradedDay, dataRoot, archiveRoot, settings, nodes, tls);
     }
 
     public ClusterFile withDataRoot(Path newDataRoot) {
-        return new ClusterFile(tradingDay, newDataRoot, archiveRoot, settings, nodes, tls);
+        return new ClusterFile(day, lastTradedDay, newDataRoot, archiveRoot, settings, nodes, tls);
     }
 
     public ClusterFile withNodes(List<NodeConfig> newNodes) {
-        return new ClusterFile(tradingDay, dataRoot, archiveRoot, settings, newNodes, tls);
+        return new ClusterFile(day, lastTradedDay, dataRoot, archiveRoot, settings, newNodes, tls);
     }
 
     /** Returns the node called {@code name}, or throws an IllegalArgumentException. */
@@ -102,13 +124,41 @@ public record ClusterFile(
         return key + " = \"" + Toml.tomlEscape(path.toString()) + "\"\n";
     }
 
-    private static int readTradingDay(TomlSection root) {
-        int tradingDay = root.getInt("trading_day", 1970_01_01, 9999_12_31);
-        try {
-            BASIC_ISO_DATE.parse(Integer.toString(tradingDay));
-        } catch (DateTimeParseException e) {
-            throw root.createError("trading_day", "trading_day = " + tradingDay + " must be a date as YYYYMMDD");
+    /** Returns {@code text} in the current version. Every host derives the same text, and comments are preserved. */
+    static String upgradeText(String text, Supplier<ClusterDay> day) {
+        return VERSION_1_LINE.matcher(text).replaceFirst(line -> formatIdentity(day.get()));
+    }
+
+    private static String formatIdentity(ClusterDay day) {
+        return day.clusterId() == ClusterDay.NO_CLUSTER_ID
+                ? "version = " + VERSION_WITHOUT_IDENTITY + "\n"
+                : "version = " + VERSION + "\ncluster_id = \"" + day.formatClusterId() + "\"\nday_counter = "
+                        + day.dayCounter() + "\n";
+    }
+
+    private static ClusterDay readDay(TomlSection root, int version) {
+        int tradingDay = readDate(root, "trading_day");
+        if (version == VERSION_WITHOUT_IDENTITY) {
+            return ClusterDay.fromDate(ClusterDay.NO_CLUSTER_ID, tradingDay);
         }
-        return tradingDay;
+        String clusterId = root.getString("cluster_id");
+        if (!clusterId.matches("(?!0{16})\\p{XDigit}{16}")) {
+            throw root.createError(
+                    "cluster_id", "cluster_id = '" + clusterId + "' must be 16 hexadecimal digits, not all 0");
+        }
+        return new ClusterDay(
+                HexFormat.fromHexDigitsToLong(clusterId),
+                root.getInt("day_counter", 0, Integer.MAX_VALUE - 1),
+                tradingDay);
+    }
+
+    private static int readDate(TomlSection root, String key) {
+        int date = root.getInt(key, 1970_01_01, 9999_12_31);
+        try {
+            ClusterDay.parseDate(date);
+        } catch (DateTimeParseException e) {
+            throw root.createError(key, key + " = " + date + " must be a date as YYYYMMDD");
+        }
+        return date;
     }
 }

@@ -77,7 +77,15 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
 
     private static String readSharedText(Path file) {
         String text = TextFiles.read(file);
-        return file.endsWith(ClusterFile.NAME) ? DATA_ROOT_LINE.matcher(text).replaceFirst("") : text;
+        return file.endsWith(ClusterFile.NAME)
+                ? DATA_ROOT_LINE.matcher(upgradeClusterText(file, text)).replaceFirst("")
+                : text;
+    }
+
+    /** A copy of the directory that no node has upgraded must not look as if it had been edited. */
+    static String upgradeClusterText(Path file, String text) {
+        return ClusterFile.upgradeText(
+                text, () -> ClusterDirectory.open(file.resolveSibling("")).readDay());
     }
 
     private static String readDataRootLine(Path file) {

@@ -64,7 +64,7 @@ public final class ConfigStore {
             ConfigFiles oldFiles = ConfigFiles.read(path);
             if (files.revision() > oldFiles.revision()) {
                 ConfigVersion draft = readVersion(writeDraft(files));
-                keepOldFiles(oldFiles, draft.config().tradingDay());
+                keepOldFiles(oldFiles, draft.config().day());
                 renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
                 finishInstallation();
             }
@@ -86,6 +86,26 @@ public final class ConfigStore {
             ConfigTransitions.requireValid(oldConfig, edited.config());
             return new ConfigFiles(newRevision, edited.files().textsByName());
         });
+    }
+
+    /**
+     * Rewrites a cluster file of version 1, after which neither a new secret nor an edited date changes its identity.
+     */
+    public void upgradeClusterFile() {
+        runLocked(() -> {
+            Path file = path.resolve(ClusterFile.NAME);
+            String text = TextFiles.read(file);
+            String upgradedText = ConfigFiles.upgradeClusterText(file, text);
+            if (!upgradedText.equals(text)) {
+                TextFiles.write(file, upgradedText);
+                new FileSystemDisk(path).syncDirectory();
+            }
+        });
+    }
+
+    /** Marks the files as outdated, whatever their revision, so that those of any replica replace them. */
+    public void resetRevision() {
+        runLocked(() -> TextFiles.write(path.resolve(ConfigFiles.REVISION_FILE_NAME), "0\n"));
     }
 
     private ConfigFiles readFiles() {
@@ -111,11 +131,11 @@ public final class ConfigStore {
     }
 
     /** Keeps any unpublished edits. A day's last files become a cluster directory over that day's data. */
-    private void keepOldFiles(ConfigFiles oldFiles, int newTradingDay) {
+    private void keepOldFiles(ConfigFiles oldFiles, ClusterDay newDay) {
         oldFiles.write(path.resolve(PREVIOUS_DIRECTORY_NAME));
         ClusterDirectory directory = opener.get();
         int tradingDay = directory.clusterFile().tradingDay();
-        if (tradingDay < newTradingDay) {
+        if (directory.readDay().precedes(newDay)) {
             Path dayPath = directory.getPastDayDirectory(tradingDay);
             Path dataRoot = directory.getPastDayDataRoot(tradingDay);
             writeClusterDirectory(oldFiles, dayPath);

@@ -13,11 +13,10 @@ final class ConfigTransitions {
      * Throws an IllegalArgumentException unless a cluster that runs on {@code oldConfig} can adopt {@code newConfig}.
      */
     static void requireValid(ClusterConfig oldConfig, ClusterConfig newConfig) {
-        if (newConfig.tradingDay() < oldConfig.tradingDay()) {
-            throw new IllegalArgumentException(
-                    "trading day " + newConfig.tradingDay() + " is before " + oldConfig.tradingDay());
+        if (!newConfig.day().equals(oldConfig.day()) && !oldConfig.day().precedes(newConfig.day())) {
+            throw new IllegalArgumentException(newConfig.day() + " does not follow " + oldConfig.day());
         }
-        if (newConfig.tradingDay() == oldConfig.tradingDay()) {
+        if (newConfig.day().equals(oldConfig.day())) {
             Set<String> newFacts = listFixedFacts(newConfig);
             for (String fact : listFixedFacts(oldConfig)) {
                 if (!newFacts.contains(fact)) {

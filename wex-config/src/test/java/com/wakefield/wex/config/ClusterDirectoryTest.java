@@ -32,7 +32,14 @@ class ClusterDirectoryTest {
 
     @Test
     void shouldResolveTheArchiveDirectoryByTradingDayAndNode(@TempDir Path root) {
-        new ClusterFile(20270108, Path.of("data"), Optional.of(Path.of("cold")), SETTINGS, NODES, TlsSettings.NONE)
+        new ClusterFile(
+                        new ClusterDay(-1, 3, 20270108),
+                        20270107,
+                        Path.of("data"),
+                        Optional.of(Path.of("cold")),
+                        SETTINGS,
+                        NODES,
+                        TlsSettings.NONE)
                 .write(root.resolve(ClusterFile.NAME));
 
         assertThat(ClusterDirectory.open(root).findArchiveDirectory(NODES.get(0)))
@@ -43,7 +50,7 @@ class ClusterDirectoryTest {
     void shouldLoadWhatItCreated() {
         ClusterConfig config = ClusterDirectory.load(directory);
 
-        assertThat(ClusterDirectory.open(directory).clusterFile()).isEqualTo(CLUSTER_FILE);
+        assertThat(ClusterDirectory.open(directory).clusterFile()).isEqualTo(CLUSTER_FILE.withDay(config.day()));
         assertThat(config.settings().maxOpenOrdersPerSession()).isEqualTo(77);
         assertThat(config.listings()).isEqualTo(Listings.assignPartitions(Listings.generate(10), 2));
         assertThat(config.getAccounts(AccessProtocol.NATIVE))
@@ -65,6 +72,7 @@ class ClusterDirectoryTest {
                 .loadConfig();
 
         assertThat(config.clusterSecret()).isNotEqualTo(otherConfig.clusterSecret());
+        assertThat(config.day().clusterId()).isNotEqualTo(otherConfig.day().clusterId());
         assertThat(config.accounts()).doesNotContainAnyElementsOf(otherConfig.accounts());
         for (String name : List.of("credentials.csv", "cluster.secret")) {
             assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
@@ -81,13 +89,14 @@ class ClusterDirectoryTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            cluster.toml    | version = 1      | version = 2            | 1: version 2 is not supported
-            cluster.toml    | version = 1      | version = = 1          | 1: invalid TOML
-            cluster.toml    | 20270108         | 20270230               | 2: trading_day = 20270230 must be a date
-            cluster.toml    | data_root        | data_dir               | 3: unknown key 'data_dir'
-            cluster.toml    | . sync_before.*  | sync = true            | 6: unknown key 'sync'
-            cluster.toml    | . sync_before.*  | sync_before_ack = 1    | 6: sync_before_ack: '1' must be true or false
-            cluster.toml    | . reply_policy.* | reply_policy = "all"   | 7: reply_policy: 'all' must be one of primary,
+            cluster.toml    | version = 2      | version = 3            | 1: version 3 is not supported
+            cluster.toml    | version = 2      | version = = 2          | 1: invalid TOML
+            cluster.toml    | 20270108         | 20270230               | 4: trading_day = 20270230 must be a date
+            cluster.toml    | data_root        | data_dir               | 5: unknown key 'data_dir'
+            cluster.toml    | cluster_id = .*  | cluster_id = "1"       | 2: cluster_id = '1' must be 16 hexadecimal
+            cluster.toml    | . sync_before.*  | sync = true            | 8: unknown key 'sync'
+            cluster.toml    | . sync_before.*  | sync_before_ack = 1    | 8: sync_before_ack: '1' must be true or false
+            cluster.toml    | . reply_policy.* | reply_policy = "all"   | 9: reply_policy: 'all' must be one of primary,
             cluster.toml    | = 77             | = 0                    | \\d+: max_open_orders_per_session = 0 must be
             cluster.toml    | = 77             | = 9999999999           | \\d+: max_open_orders_per_session: '9999999999'
             cluster.toml    | replica-0-1      | replica-0-0            | \\d+: name replica-0-0 is already used on line

@@ -83,7 +83,7 @@ class ConfigStoreTest {
                 original.files(),
                 1,
                 draft -> draft.clusterFile()
-                        .withTradingDay(DAY + 1)
+                        .withDay(draft.readDay().createNextDay(DAY + 1))
                         .write(draft.path().resolve(ClusterFile.NAME)));
 
         ConfigVersion nextDay = store.installFiles(files);
@@ -93,6 +93,25 @@ class ConfigStoreTest {
         assertThat(pastDay.getDataRoot().normalize()).isEqualTo(path.resolve("data/20270108"));
         assertThat(nextDay.config().clusterSecret())
                 .isNotEqualTo(original.config().clusterSecret());
+    }
+
+    @Test
+    void shouldKeepTheIdentityOfAnUpgradedClusterFileThroughANewSecretAndAnEditedDate() {
+        Path file = path.resolve(ClusterFile.NAME);
+        TextFiles.write(
+                file,
+                TextFiles.read(file).replaceFirst("(?s)version = 2.*?trading_day", "# note\nversion = 1\ntrading_day"));
+        ConfigVersion version1 = store.loadVersion();
+
+        store.upgradeClusterFile();
+        assertThat(store.loadVersion().files()).isEqualTo(version1.files());
+        assertThat(TextFiles.read(file)).startsWith("# note\nversion = 2\n");
+        TextFiles.write(path.resolve("cluster.secret"), Secrets.generateSecret());
+        TextFiles.write(file, TextFiles.read(file).replace("= 20270108", "= 20270111"));
+
+        ClusterDay day = version1.config().day();
+        assertThat(store.loadVersion().config().day())
+                .isEqualTo(new ClusterDay(day.clusterId(), day.dayCounter(), 2027_01_11));
     }
 
     private ConfigFiles addMemberRow(long revision, String member) {

@@ -204,7 +204,7 @@ class OperatorCommandsTest {
     private void applyRevision1(
             List<NodeConfig> nodes, List<Listing> listings, List<Account> accounts, List<MemberRules> members) {
         ClusterConfig changed = new ClusterConfig(
-                TRADING_DAY,
+                config.day(),
                 config.settings(),
                 config.nodes(),
                 listings,

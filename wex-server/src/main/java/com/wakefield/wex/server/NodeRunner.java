@@ -174,7 +174,7 @@ final class NodeRunner {
     private void applyVersion(ManagedNode node, ConfigVersion newVersion) {
         ConfigVersion oldVersion = version;
         version = newVersion;
-        hasEnded = newVersion.config().tradingDay() != startConfig.tradingDay()
+        hasEnded = !newVersion.config().day().equals(startConfig.day())
                 || findSameNode(newVersion, nodeConfig).isEmpty();
         // The first call changes nothing, but links this code before trading, when that would take milliseconds.
         if (!hasEnded) {

@@ -8,6 +8,7 @@ import com.wakefield.wex.admin.ConfigOperations.Revision;
 import com.wakefield.wex.admin.ConfigOperations.Vote;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
@@ -63,7 +64,7 @@ final class ConfigClient {
     /** Publishes the local directory's files, which must be edits of the cluster's current revision. */
     Publication publishLocalFiles() {
         ConfigFiles localFiles = version.files();
-        int localTradingDay = version.config().tradingDay();
+        ClusterDay localDay = version.config().day();
         return publishFiles((clusterFiles, revision) -> {
             if (clusterFiles.revision() > localFiles.revision()) {
                 throw new InputException(
@@ -71,8 +72,9 @@ final class ConfigClient {
                         "was outdated and has been updated; repeat your edits, which are in config.previous");
             }
             return store.editFiles(clusterFiles, revision, draft -> {
-                if (draft.clusterFile().tradingDay() != localTradingDay) {
-                    throw new IllegalArgumentException("only 'wex admin next-day' can change trading_day");
+                if (!draft.readDay().equals(localDay)) {
+                    throw new IllegalArgumentException(
+                            "only 'wex admin next-day' can change trading_day or day_counter, and cluster_id never changes");
                 }
                 localFiles.write(draft.path());
             });

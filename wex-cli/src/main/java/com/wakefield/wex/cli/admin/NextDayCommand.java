@@ -98,7 +98,7 @@ final class NextDayCommand extends TopologyCommand {
                     draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config)));
             StartOfDayFile.write(draft.path().resolve(StartOfDayFile.NAME), plan.listStartOfDayCommands());
             draft.clusterFile()
-                    .withTradingDay(tradingDay)
+                    .withDay(config.day().createNextDay(tradingDay))
                     .withNodes(planNodes(config))
                     .write(draft.path().resolve(ClusterFile.NAME));
         });

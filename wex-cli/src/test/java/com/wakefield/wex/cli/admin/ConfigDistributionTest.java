@@ -142,7 +142,10 @@ class ConfigDistributionTest {
     @Test
     void shouldRefuseToPublishAnEditedTradingDay() throws IOException {
         Path path = copyDirectory("operator");
-        original.directory().clusterFile().withTradingDay(2027_01_11).write(path.resolve(ClusterFile.NAME));
+        original.directory()
+                .clusterFile()
+                .withDay(original.config().day().createNextDay(2027_01_11))
+                .write(path.resolve(ClusterFile.NAME));
 
         try (AdminClient client = createClient(path)) {
             assertThatThrownBy(client::publishLocalFiles).hasMessageContaining("only 'wex admin next-day'");
