@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +10,7 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.marketdata.conflation.FeedQuotas;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.marketdata.link.ChildLinks;
@@ -49,7 +51,7 @@ final class BinaryFeedServer implements Acceptor {
      * The connections' own heartbeats are rare, because a timer for each would cost more than {@link #sendHeartbeats}.
      */
     private static final ConnectionOptions CONNECTION_OPTIONS = new ConnectionOptions(
-            16 * 1024, FeedLimits.MAX_PENDING_BYTES, SECONDS.toNanos(1), FeedLimits.IDLE_TIMEOUT_NS);
+            4 * 1024, FeedLimits.MAX_PENDING_BYTES, SECONDS.toNanos(1), FeedLimits.IDLE_TIMEOUT_NS);
 
     /** A subscriber with an interval of 250 ms needs no heartbeats while its books change. */
     private static final long SUBSCRIBER_HEARTBEAT_NS = MILLISECONDS.toNanos(260);
@@ -130,15 +132,17 @@ final class BinaryFeedServer implements Acceptor {
 
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
-        Client client = new Client(connection, accountsByUsername.get(username));
-        if (conflator.reserveConnection()) {
+        Account account = accountsByUsername.get(username);
+        FeedQuotas quotas = account == null ? conflator.getNodeQuotas() : conflator.getAccountQuotas();
+        Client client = new Client(connection, account, quotas.tryReserve(username));
+        if (client.reservation != null) {
             clients.add(client);
             client.sendStatus();
             if (!heartbeatTimer.isScheduled()) {
                 heartbeatTimer.schedule(HEARTBEAT_CHECK_INTERVAL_NS);
             }
         } else {
-            connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, conflator.describeConnectionLimit());
+            connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, quotas.describeConnectionRefusal());
         }
         return client;
     }
@@ -163,19 +167,24 @@ final class BinaryFeedServer implements Acceptor {
         /** Null for a relay. */
         private final @Nullable Account account;
 
+        /** Null if the connection was refused. */
+        private final FeedQuotas.@Nullable Reservation reservation;
+
         private @Nullable SubscriberSession session;
         private @Nullable ConnectionHandler childLink;
         private long heartbeatDueNs;
 
-        Client(Connection connection, @Nullable Account account) {
+        Client(Connection connection, @Nullable Account account, FeedQuotas.@Nullable Reservation reservation) {
             this.connection = connection;
             this.account = account;
+            this.reservation = reservation;
         }
 
         @Override
         public void onFrame(Connection source, Frame frame) {
             if (session != null) {
                 onSessionFrame(session, frame);
+                checkInputQuota(session);
             } else if (childLink != null) {
                 childLink.onFrame(connection, frame);
             } else if (frame.getType() == OpenFeedDecoder.TEMPLATE_ID) {
@@ -189,13 +198,14 @@ final class BinaryFeedServer implements Acceptor {
 
         @Override
         public void onClose(Connection source, DisconnectReason reason, String message) {
-            if (clients.remove(this)) {
-                conflator.releaseConnection();
-            }
+            clients.remove(this);
             if (session != null) {
                 session.close();
             } else if (childLink != null) {
                 childLink.onClose(connection, reason, message);
+            }
+            if (reservation != null) {
+                reservation.releaseAll();
             }
         }
 
@@ -213,12 +223,27 @@ final class BinaryFeedServer implements Acceptor {
         public void flush() {
             if (frames.flushTo(connection)) {
                 postponeHeartbeat();
+                checkOutputQuota();
             }
         }
 
         @Override
         public void sendRejection(long symbol, SubscribeRejectReason reason) {
             connection.append(new SubscribeRejectedEncoder()).symbol(symbol).reason(reason);
+            checkOutputQuota();
+        }
+
+        private void checkInputQuota(SubscriberSession target) {
+            if (reservation != null
+                    && !reservation.trySetInputBytes(target.getRequests().getQueuedBytes())) {
+                connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, reservation.describeInputRefusal());
+            }
+        }
+
+        private void checkOutputQuota() {
+            if (reservation != null && !reservation.trySetOutputBytes(connection.getPendingBytes())) {
+                connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, reservation.describeOutputRefusal());
+            }
         }
 
         private void sendStatus() {
@@ -249,7 +274,8 @@ final class BinaryFeedServer implements Acceptor {
             OpenFeedDecoder request = frame.decode(new OpenFeedDecoder());
             try {
                 Conflation conflation = new Conflation(request.depth(), request.intervalMs());
-                return conflator.openSession(conflation, frames.getEncodings(request.formatVersion()), this);
+                return conflator.openSession(
+                        conflation, frames.getEncodings(request.formatVersion()), this, requireNonNull(reservation));
             } catch (IllegalArgumentException e) {
                 throw new ProtocolException("OpenFeed: " + e.getMessage());
             }
@@ -259,17 +285,20 @@ final class BinaryFeedServer implements Acceptor {
             switch (frame.getType()) {
                 case FeedPongDecoder.TEMPLATE_ID ->
                     target.onPong(frame.decode(pongDecoder).position());
-                case FeedPingDecoder.TEMPLATE_ID ->
+                case FeedPingDecoder.TEMPLATE_ID -> {
                     connection
                             .append(new FeedPongEncoder())
                             .position(frame.decode(new FeedPingDecoder()).position());
+                    checkOutputQuota();
+                }
                 case SubscribeBookDecoder.TEMPLATE_ID -> {
                     SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
-                    target.subscribe(request.symbol(), request.minSequence());
+                    target.getRequests().subscribe(request.symbol(), request.minSequence());
                 }
                 case UnsubscribeBookDecoder.TEMPLATE_ID ->
-                    target.unsubscribe(
-                            frame.decode(new UnsubscribeBookDecoder()).symbol());
+                    target.getRequests()
+                            .unsubscribe(
+                                    frame.decode(new UnsubscribeBookDecoder()).symbol());
                 default -> throw frame.createUnexpectedTypeException();
             }
         }

@@ -209,6 +209,20 @@ class ConflatedFeedTest {
     }
 
     @Test
+    void shouldStartASubscriptionThatPrecededTheListing() {
+        long symbol = Symbols.encode("IPO");
+        VerifyingSubscriber subscriber = feed.startSubscriber(0, 10, 0);
+        subscriber.subscribe(symbol);
+        feed.waitUntil(() -> subscriber.errors.contains("IPO: UNKNOWN_SYMBOL"));
+
+        feed.partition.appendControlInput(ControlInputs.encodeSymbolRules(symbol, 100_000, 0), symbol);
+        feed.partition.enterOrder(symbol, Side.BUY, 100, 100_000);
+        feed.runFor(50);
+
+        assertThat(subscriber.client.findBook(symbol).getBids().getQuantity(0)).isEqualTo(100);
+    }
+
+    @Test
     void shouldDisconnectASubscriberWhoseAccountIsRemoved() {
         VerifyingSubscriber subscriber = feed.subscribeToAll(0, 1, 0);
 
@@ -249,6 +263,7 @@ class ConflatedFeedTest {
         feed.runFor(1_000);
 
         assertThat(subscriber.errors).isNotEmpty().allMatch(error -> error.contains(expectedError));
+        assertThat(subscriber.refusals).singleElement().asString().contains(expectedError);
         assertThat(subscriber.updateCount).isZero();
     }
 }

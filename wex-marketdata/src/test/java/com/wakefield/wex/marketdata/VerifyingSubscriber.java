@@ -21,6 +21,7 @@ final class VerifyingSubscriber implements FeedListener {
     final SimulatedProcess process;
     final FeedClient client;
     final List<String> errors = new ArrayList<>();
+    final List<String> refusals = new ArrayList<>();
     int updateCount;
     int staleCount;
     long lastChangedSinceNs;
@@ -72,6 +73,11 @@ final class VerifyingSubscriber implements FeedListener {
     public void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {
         sequences.remove(symbol);
         errors.add(Symbols.decode(symbol) + ": " + reason);
+    }
+
+    @Override
+    public void onLoginRefused(String cause) {
+        refusals.add(cause);
     }
 
     @Override

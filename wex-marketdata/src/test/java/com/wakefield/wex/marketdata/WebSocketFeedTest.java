@@ -26,6 +26,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -207,6 +208,49 @@ class WebSocketFeedTest {
     }
 
     @Test
+    void shouldCloseOnlyTheConnectionOfAFailedTlsHandshake() throws Exception {
+        Client healthy = new Client(LOGIN, SUBSCRIBE);
+
+        // Each is a ClientHello of a version and one cipher suite: TLS 1.1 with AES, and TLS 1.2 with RC4.
+        for (String versionAndCipher : List.of("\3\2,\0\57", "\3\3,\0\5")) {
+            String[] fields = versionAndCipher.split(",", -1);
+            String hello = "\26\3\1\0\55\1\0\0\51" + fields[0] + "r".repeat(32) + "\0\0\2" + fields[1] + "\1\0";
+            assertThat(exchangeText(false, hello + "\r\n\r\n".repeat(scheme.equals("ws") ? 1 : 0)))
+                    .doesNotContain(" 101 ");
+        }
+
+        partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+        healthy.waitForMessage("'symbol_sequence':1,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8_000, 30_000})
+    void shouldAcceptAnUpgradeWithLargeCookies(int cookieLength) {
+        new Client("a=" + "b".repeat(cookieLength), List.of(LOGIN, SUBSCRIBE)).waitForMessage("'type':'book'");
+    }
+
+    @Test
+    void shouldExplainThatAnUpgradeIsTooLong() throws Exception {
+        String request = formatUpgrade("a: b\r\n".repeat(6_000)).substring(0, 32 * 1024 + 1);
+
+        assertThat(exchangeText(scheme.equals("wss"), request))
+                .containsPattern("^HTTP/1.. 400 ")
+                .endsWith("the HTTP request exceeds 32768 bytes");
+    }
+
+    @Test
+    void shouldAssembleAFragmentedMessageAndAnswerAPing() {
+        Client client = new Client(LOGIN);
+
+        client.socket.sendText("{\"type\":\"subscribe\",", false).join();
+        client.socket.sendPing(UTF_8.encode("payload")).join();
+        client.socket.sendText("\"symbols\":[\"ACME\"]}", true).join();
+
+        client.waitForMessage("pong payload");
+        client.waitForMessage("'type':'book'");
+    }
+
+    @Test
     void shouldShowAHalt() {
         Client client = new Client(LOGIN, SUBSCRIBE);
 
@@ -235,6 +279,11 @@ class WebSocketFeedTest {
         relayNode.onConfigChange(TestClusters.removeAccounts(cluster));
 
         assertThat(client.waitForMessage("'type':'error'")).contains(FeedLimits.ACCOUNT_CHANGED);
+    }
+
+    static String formatUpgrade(String extraHeaders) {
+        return "GET /feed HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n" + extraHeaders + "\r\n";
     }
 
     /** Sends {@code request}, and returns everything that the relay sends until it closes the connection. */
@@ -276,11 +325,16 @@ class WebSocketFeedTest {
         volatile boolean reading = true;
 
         Client(String... requests) {
+            this("a=b", List.of(requests));
+        }
+
+        Client(String cookie, List<String> requests) {
             URI uri = URI.create(scheme + "://" + getWebSocketEndpoint() + "/feed");
             CompletableFuture<WebSocket> opened = HttpClient.newBuilder()
                     .sslContext(createClientContext())
                     .build()
                     .newWebSocketBuilder()
+                    .header("Cookie", cookie)
                     .buildAsync(uri, this);
             waitUntil(opened::isDone);
             socket = opened.join();
@@ -304,6 +358,13 @@ class WebSocketFeedTest {
             if (reading) {
                 source.request(1);
             }
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onPong(WebSocket source, ByteBuffer payload) {
+            messages.add("pong " + UTF_8.decode(payload));
+            source.request(1);
             return null;
         }
 

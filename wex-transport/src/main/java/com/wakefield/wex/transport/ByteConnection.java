@@ -44,6 +44,26 @@ public final class ByteConnection {
         }
     }
 
+    /**
+     * Writes {@code bytes} now, and empties them. Only what the socket does not accept is copied, so that connections
+     * can share one large buffer.
+     */
+    public void sendBytes(OutputBuffer bytes) {
+        if (!closed && output.getPendingBytes() == 0 && bytes.getPendingBytes() > 0) {
+            try {
+                bytes.writeTo(socket);
+            } catch (IOException e) {
+                close();
+            }
+        }
+        if (!closed && bytes.getPendingBytes() > 0) {
+            int offset = output.claim(bytes.getPendingBytes());
+            output.getBuffer().putBytes(offset, bytes.getBuffer(), bytes.getStartOffset(), bytes.getPendingBytes());
+            flush();
+        }
+        bytes.clear();
+    }
+
     public int getPendingBytes() {
         return output.getPendingBytes();
     }

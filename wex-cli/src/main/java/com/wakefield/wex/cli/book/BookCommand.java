@@ -116,9 +116,11 @@ public final class BookCommand implements Runnable, FeedListener {
     @Override
     public void onConnectionError(Endpoint server, DisconnectReason reason, String message) {
         lastError = "relay " + server + ": " + message;
-        if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
-            throw new IllegalStateException(lastError);
-        }
+    }
+
+    @Override
+    public void onLoginRefused(String cause) {
+        throw new IllegalStateException("a relay refused the login: " + cause);
     }
 
     private void requireBook() {

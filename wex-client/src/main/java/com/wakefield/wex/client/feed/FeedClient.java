@@ -15,7 +15,9 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -210,8 +212,11 @@ public final class FeedClient implements AutoCloseable {
     }
 
     private final class ConnectorHandler implements FeedConnector.Handler {
+        private final Set<String> reportedRefusals = new HashSet<>();
+
         @Override
         public void onActivate(Connection connection) {
+            reportedRefusals.clear();
             retransmissionAllowance.onNewConnection();
             connection
                     .append(new OpenFeedEncoder())
@@ -248,6 +253,11 @@ public final class FeedClient implements AutoCloseable {
 
         @Override
         public void onConnectionError(Endpoint server, DisconnectReason reason, String message) {
+            boolean isRefusal =
+                    reason == DisconnectReason.LOGIN_REJECTED || reason == DisconnectReason.AUTHENTICATION_FAILED;
+            if (isRefusal && reportedRefusals.add(message)) {
+                listener.onLoginRefused(message);
+            }
             listener.onConnectionError(server, reason, message);
         }
 

@@ -15,11 +15,23 @@ public interface FeedListener {
      */
     void onBook(Book book, long changedSinceNs);
 
-    /** The server refused the subscription to {@code symbol}. The client tries again on its next server. */
+    /**
+     * The server refused the subscription to {@code symbol}. The client tries again on its next server. An unknown
+     * symbol's books start to arrive if it is listed later.
+     */
     default void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {}
 
     /** The result of {@link FeedClient#isReady} has changed. */
     default void onReadyChange(boolean ready) {}
+
+    /**
+     * A server refused the credentials or is on another trading day, so retries fail until something changes. After
+     * {@code wex admin next-day}, close the client and create one for the new day. Called once per cause and outage.
+     * The default logs a warning through {@link System.Logger}, which goes to stderr unless configured otherwise.
+     */
+    default void onLoginRefused(String cause) {
+        System.getLogger(FeedClient.class.getName()).log(System.Logger.Level.WARNING, "no market data: " + cause);
+    }
 
     /** A connection or an attempt has failed. The client keeps trying, whatever the reason, until it is closed. */
     default void onConnectionError(Endpoint server, DisconnectReason reason, String message) {}

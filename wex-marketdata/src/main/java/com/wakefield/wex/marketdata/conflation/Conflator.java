@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata.conflation;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -14,25 +15,26 @@ import java.util.Set;
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
     private final EventLoop loop;
-    private final FeedLimits limits;
+    private final FeedQuotas accountQuotas;
+    private final FeedQuotas nodeQuotas = new FeedQuotas(FeedLimits.NONE);
     private final BookTopics topics;
     private final RoundScheduler scheduler;
+    private final RequestScheduler requestScheduler;
     private final UpdateBatch batch = new UpdateBatch();
 
     // The sessions that cannot send an image until a topic changes, and those topics.
     private final Set<SubscriberSession> waitingSessions = new LinkedHashSet<>();
     private final BitSet awaitedTopics = new BitSet();
-    private final Set<SubscriberSession> sessionsOfAllSymbols = new LinkedHashSet<>();
+    private final Set<SubscriptionRequests> listingListeners = new LinkedHashSet<>();
     private long changeCount;
-    private int connectionCount;
-    private int subscriptionCount;
 
     /** The index of a topic is that of its symbol in {@code listings}. */
     public Conflator(EventLoop loop, List<Listing> listings, BookSource source, FeedLimits limits) {
         this.loop = loop;
-        this.limits = limits;
+        this.accountQuotas = new FeedQuotas(limits);
         this.topics = new BookTopics(source);
         this.scheduler = new RoundScheduler(loop);
+        this.requestScheduler = new RequestScheduler(loop);
         listings.forEach(listing -> topics.addTopic(Symbols.encode(listing.symbol())));
     }
 
@@ -40,14 +42,14 @@ public final class Conflator {
         return topics;
     }
 
-    /** Returns the topic of {@code symbol}. A new one is added to the subscriptions to all symbols. */
+    /** Returns the topic of {@code symbol}. A new one starts the subscriptions that wait for it. */
     public int findOrAddTopic(long symbol) {
         int topicIndex = topics.findIndex(symbol);
         if (topicIndex == BookTopics.NO_TOPIC) {
             topicIndex = topics.addTopic(symbol);
             changeCount++;
             // Deferred, so that the source knows the topic when it is requested.
-            loop.execute(() -> sessionsOfAllSymbols.forEach(session -> session.subscribeIfAbsent(symbol)));
+            loop.execute(() -> listingListeners.forEach(listener -> listener.onSymbolListed(symbol)));
         }
         return topicIndex;
     }
@@ -90,31 +92,33 @@ public final class Conflator {
     }
 
     public void collectMetrics(MetricSink sink) {
-        sink.addGauge("feed_connections", "The connections of subscribers and child relays.", connectionCount);
-        sink.addGauge("feed_max_connections", "The limit of feed connections.", limits.maxConnections());
-        sink.addGauge("feed_subscriptions", "The subscribed pairs of a connection and a symbol.", subscriptionCount);
+        Quota connections = accountQuotas.getConnections();
+        sink.addGauge("feed_connections", "The connections of subscribers, child relays and consoles.", (double)
+                (connections.getTotalAmount() + nodeQuotas.getConnections().getTotalAmount()));
+        sink.addGauge("feed_subscribers", "The connections of feed accounts.", (double) connections.getTotalAmount());
+        sink.addGauge("feed_max_connections", "The most feed connections that one account can have.", (double)
+                connections.getMaxAccountAmount());
+        sink.addGauge("feed_subscriptions", "The subscribed pairs of an account's connection and a symbol.", (double)
+                accountQuotas.getSubscriptions().getTotalAmount());
     }
 
-    /** Counts a new connection, or returns false if the node is at its limit. */
-    public boolean reserveConnection() {
-        boolean accepted = connectionCount < limits.maxConnections();
-        if (accepted) {
-            connectionCount++;
-        }
-        return accepted;
+    public FeedQuotas getAccountQuotas() {
+        return accountQuotas;
     }
 
-    public void releaseConnection() {
-        connectionCount--;
+    /** Returns quotas without limits, so that subscribers cannot lock out the cluster's own nodes. */
+    public FeedQuotas getNodeQuotas() {
+        return nodeQuotas;
     }
 
-    /** Returns the error message for a connection that {@link #reserveConnection} refused. */
-    public String describeConnectionLimit() {
-        return "this server is at its limit of " + limits.maxConnections() + " connections";
+    /** The caller releases {@code reservation} after it has closed the session. */
+    public SubscriberSession openSession(
+            Conflation conflation, EncodingCache encodings, UpdateSink sink, FeedQuotas.Reservation reservation) {
+        return new SubscriberSession(loop, this, conflation, encodings, sink, reservation);
     }
 
-    public SubscriberSession openSession(Conflation conflation, EncodingCache encodings, UpdateSink sink) {
-        return new SubscriberSession(loop, this, conflation, encodings, sink);
+    RequestScheduler getRequestScheduler() {
+        return requestScheduler;
     }
 
     RoundScheduler getScheduler() {
@@ -135,23 +139,11 @@ public final class Conflator {
         waitingSessions.remove(session);
     }
 
-    void setSubscribedToAll(SubscriberSession session, boolean subscribed) {
-        if (subscribed) {
-            sessionsOfAllSymbols.add(session);
-        } else {
-            sessionsOfAllSymbols.remove(session);
-        }
+    void addListingListener(SubscriptionRequests listener) {
+        listingListeners.add(listener);
     }
 
-    boolean reserveSubscriptions(int count) {
-        boolean accepted = count <= limits.maxSubscriptions() - subscriptionCount;
-        if (accepted) {
-            subscriptionCount += count;
-        }
-        return accepted;
-    }
-
-    void releaseSubscription() {
-        subscriptionCount--;
+    void removeListingListener(SubscriptionRequests listener) {
+        listingListeners.remove(listener);
     }
 }

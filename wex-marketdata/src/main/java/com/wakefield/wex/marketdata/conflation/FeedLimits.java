@@ -2,10 +2,18 @@ package com.wakefield.wex.marketdata.conflation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** The most that one publisher or relay accepts on its conflated feeds, binary and WebSocket together. */
-public record FeedLimits(int maxConnections, int maxSubscriptions) {
-    /** Fits a limit of 20,000 open files, and about 100 MB of heap for subscriptions. */
-    public static final FeedLimits DEFAULTS = new FeedLimits(16_000, 1_000_000);
+/**
+ * The most that one publisher or relay accepts on its conflated feeds, binary and WebSocket together.
+ *
+ * @param maxInputBytes the memory of incomplete messages and queued requests
+ * @param maxOutputBytes the output that sockets have not accepted
+ */
+public record FeedLimits(int maxConnections, int maxSubscriptions, long maxInputBytes, long maxOutputBytes) {
+    /** Fits a heap of 1 GiB. One account can have 16,000 connections and a million subscriptions. */
+    public static final FeedLimits DEFAULTS = new FeedLimits(20_000, 1_250_000, 64 << 20, 256 << 20);
+
+    /** For child relays and consoles, which have the cluster secret. */
+    static final FeedLimits NONE = new FeedLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** A connection is closed when its unsent output passes this. Credit keeps a correct subscriber far below it. */
     public static final int MAX_PENDING_BYTES = 2 * CreditWindow.MAX_BYTES;

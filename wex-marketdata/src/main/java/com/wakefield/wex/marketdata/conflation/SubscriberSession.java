@@ -6,8 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
-import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.DirectBuffer;
@@ -37,6 +35,7 @@ public final class SubscriberSession {
     private final RoundScheduler.Group roundGroup;
     private final CreditWindow window;
     private final SubscriptionTable subscriptions = new SubscriptionTable();
+    private final SubscriptionRequests requests;
     private int nextRow;
     private int roundRemainingCount;
     private long lastRoundNs;
@@ -44,7 +43,12 @@ public final class SubscriberSession {
     private boolean ranRoundEarly;
 
     SubscriberSession(
-            EventLoop loop, Conflator conflator, Conflation conflation, EncodingCache encodings, UpdateSink sink) {
+            EventLoop loop,
+            Conflator conflator,
+            Conflation conflation,
+            EncodingCache encodings,
+            UpdateSink sink,
+            FeedQuotas.Reservation reservation) {
         this.loop = loop;
         this.conflator = conflator;
         this.topics = conflator.getTopics();
@@ -54,40 +58,13 @@ public final class SubscriberSession {
         this.depth = conflation.depth();
         this.defersBacklog = conflation.intervalMs() <= MAX_DEFERRAL_MS;
         this.window = new CreditWindow(conflation.intervalMs());
+        this.requests = new SubscriptionRequests(conflator, this, sink, reservation);
         this.imageTimer = loop.createTimer(this::continueRound);
         this.roundGroup = conflator.getScheduler().addSession(this, conflation.intervalMs());
     }
 
-    /**
-     * Sends an image of {@code symbol} once its sequence is at least {@code minSequence}, and then its updates.
-     * {@link Symbols#ALL} selects the symbols that are not subscribed yet.
-     */
-    public void subscribe(long symbol, long minSequence) {
-        int topicIndex = topics.findIndex(symbol);
-        if (symbol == Symbols.ALL) {
-            subscribeToAll();
-        } else if (topicIndex == BookTopics.NO_TOPIC) {
-            sink.sendRejection(symbol, SubscribeRejectReason.UNKNOWN_SYMBOL);
-        } else if (subscriptions.findRow(topicIndex) != NO_ROW) {
-            requireImage(subscriptions.findRow(topicIndex), minSequence);
-        } else if (conflator.reserveSubscriptions(1)) {
-            addSubscription(topicIndex, minSequence);
-        } else {
-            sink.sendRejection(symbol, SubscribeRejectReason.SUBSCRIPTION_LIMIT);
-        }
-    }
-
-    /** Ends the subscription to {@code symbol} if there is one, or every subscription for {@link Symbols#ALL}. */
-    public void unsubscribe(long symbol) {
-        int row = subscriptions.findRow(topics.findIndex(symbol));
-        if (symbol == Symbols.ALL) {
-            conflator.setSubscribedToAll(this, false);
-            while (subscriptions.getRowCount() > 0) {
-                removeSubscription(subscriptions.getRowCount() - 1);
-            }
-        } else if (row != NO_ROW) {
-            removeSubscription(row);
-        }
+    public SubscriptionRequests getRequests() {
+        return requests;
     }
 
     /** The subscriber has read everything before the ping that carried {@code position}. */
@@ -117,16 +94,45 @@ public final class SubscriberSession {
     }
 
     public void close() {
-        unsubscribe(Symbols.ALL);
+        requests.cancelRequests();
+        while (subscriptions.getRowCount() > 0) {
+            removeLastSubscription();
+        }
         roundGroup.removeSession(this);
         conflator.cancelWaits(this);
         imageTimer.cancel();
     }
 
-    void subscribeIfAbsent(long symbol) {
-        if (subscriptions.findRow(topics.findIndex(symbol)) == NO_ROW) {
-            subscribe(symbol, 0);
+    int getSubscriptionCount() {
+        return subscriptions.getRowCount();
+    }
+
+    boolean hasSubscription(int topicIndex) {
+        return subscriptions.findRow(topicIndex) != NO_ROW;
+    }
+
+    /** Sends an image of the topic once its sequence is at least {@code minSequence}, and then its updates. */
+    void setSubscription(int topicIndex, long minSequence) {
+        int row = subscriptions.findRow(topicIndex);
+        subscriptions.requireImage(row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence);
+        scheduleImageScan();
+        if (row == NO_ROW) {
+            topics.changeSubscription(topicIndex, 0, depth);
+            restartUnfinishedRound();
         }
+    }
+
+    /** Returns whether there was a subscription to the topic. */
+    boolean removeSubscription(int topicIndex) {
+        int row = subscriptions.findRow(topicIndex);
+        if (row != NO_ROW) {
+            removeRow(row);
+        }
+        return row != NO_ROW;
+    }
+
+    void removeLastSubscription() {
+        removeRow(subscriptions.getRowCount() - 1);
     }
 
     /** Reads the cache lines that a round starts with, and returns a sum that the caller must store. */
@@ -161,34 +167,9 @@ public final class SubscriberSession {
         }
     }
 
-    private void subscribeToAll() {
-        if (!conflator.reserveSubscriptions(topics.getCount() - subscriptions.getRowCount())) {
-            sink.sendRejection(Symbols.ALL, SubscribeRejectReason.SUBSCRIPTION_LIMIT);
-            return;
-        }
-        conflator.setSubscribedToAll(this, true);
-        for (int topicIndex = 0; topicIndex < topics.getCount(); topicIndex++) {
-            if (subscriptions.findRow(topicIndex) == NO_ROW) {
-                addSubscription(topicIndex, 0);
-            }
-        }
-    }
-
-    private void addSubscription(int topicIndex, long minSequence) {
-        requireImage(subscriptions.addRow(topicIndex), minSequence);
-        topics.changeSubscription(topicIndex, 0, depth);
-        restartUnfinishedRound();
-    }
-
-    private void requireImage(int row, long minSequence) {
-        subscriptions.requireImage(row, minSequence);
-        scheduleImageScan();
-    }
-
-    private void removeSubscription(int row) {
+    private void removeRow(int row) {
         topics.changeSubscription(subscriptions.getTopicIndex(row), depth, 0);
         subscriptions.removeRow(row);
-        conflator.releaseSubscription();
         restartUnfinishedRound();
     }
 

@@ -48,9 +48,7 @@ final class SubscriptionTable {
     /** Returns a new row, which the caller initializes with {@link #requireImage}. */
     int addRow(int topicIndex) {
         if (rowCount == topicIndexes.length) {
-            topicIndexes = Arrays.copyOf(topicIndexes, 2 * rowCount);
-            sentVersions = Arrays.copyOf(sentVersions, 2 * rowCount);
-            minSequences = Arrays.copyOf(minSequences, 2 * rowCount);
+            setCapacity(2 * rowCount);
         }
         topicIndexes[rowCount] = topicIndex;
         rowsByTopic.put(topicIndex, rowCount);
@@ -65,5 +63,16 @@ final class SubscriptionTable {
         topicIndexes[row] = topicIndexes[rowCount];
         sentVersions[row] = sentVersions[rowCount];
         minSequences[row] = minSequences[rowCount];
+        // The quota counts rows, so memory must follow them.
+        if (rowCount >= INITIAL_CAPACITY && rowCount < topicIndexes.length / 4) {
+            setCapacity(2 * rowCount);
+            rowsByTopic.compact();
+        }
+    }
+
+    private void setCapacity(int capacity) {
+        topicIndexes = Arrays.copyOf(topicIndexes, capacity);
+        sentVersions = Arrays.copyOf(sentVersions, capacity);
+        minSequences = Arrays.copyOf(minSequences, capacity);
     }
 }

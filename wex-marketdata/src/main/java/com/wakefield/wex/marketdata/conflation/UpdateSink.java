@@ -12,7 +12,7 @@ public interface UpdateSink {
     void sendPing(long position);
 
     /** Follows each series of books and pings, before any other session sends. */
-    default void flush() {}
+    void flush();
 
     void sendRejection(long symbol, SubscribeRejectReason reason);
 }

@@ -21,6 +21,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class ParentLink {
     /** Without a return to the planned parent, children would collect at the parents that started first. */
     private static final long REBALANCE_INTERVAL_NS = MILLISECONDS.toNanos(2_000);
 
+    /** A topic's subscription changes at most this often, which costs a parent about as much as a changing book. */
+    private static final long MIN_SUBSCRIBE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
     private static final Logger LOG = LoggerFactory.getLogger(ParentLink.class);
 
     private final EventLoop loop;
@@ -56,6 +60,14 @@ public final class ParentLink {
     private final BitSet linkTopics = new BitSet();
 
     private final BitSet announcedTopics = new BitSet();
+    /** The topics whose requested depth the parent has yet to be sent. */
+    private final BitSet dirtyTopics = new BitSet();
+
+    /** The topics whose subscription was sent in the current interval. */
+    private final BitSet recentTopics = new BitSet();
+
+    private final Timer intervalTimer;
+    private final SubscribeTopicEncoder subscribeEncoder = new SubscribeTopicEncoder();
     private boolean hasSymbolList;
 
     /** Starts to connect. {@code readyListener} runs when the result of {@link #isReady} may have changed. */
@@ -72,6 +84,7 @@ public final class ParentLink {
         this.topics = conflator.getTopics();
         this.readyListener = readyListener;
         this.batch = new DifferenceBatch(conflator);
+        this.intervalTimer = loop.createTimer(this::startNextInterval);
         this.connector = new FeedConnector(
                 loop,
                 parents,
@@ -96,16 +109,35 @@ public final class ParentLink {
         connector.setServers(parents);
     }
 
-    /** Passes the topic's requested depth upstream, if the parent serves it. */
+    /**
+     * Passes the topic's requested depth upstream, if the parent serves it. Rapid changes, and those that the socket
+     * cannot take, are conflated, so that subscribers cannot overflow the link.
+     */
     public void updateSubscription(int topicIndex) {
         Connection connection = connector.findConnection();
-        if (connection != null && announcedTopics.get(topicIndex)) {
+        if (connection == null || !announcedTopics.get(topicIndex)) {
+            return;
+        }
+        boolean isDeferred = recentTopics.get(topicIndex) || connection.isWriteBlocked();
+        dirtyTopics.set(topicIndex, isDeferred);
+        if (!isDeferred) {
+            recentTopics.set(topicIndex);
             connection
-                    .append(new SubscribeTopicEncoder())
+                    .append(subscribeEncoder)
                     .symbol(topics.getSymbol(topicIndex))
                     .minSequence(topics.getRecords().getSequence(topicIndex))
                     .topicId(topicIndex)
                     .depth((short) topics.getRequestedDepth(topicIndex));
+        }
+        if (!intervalTimer.isScheduled()) {
+            intervalTimer.schedule(MIN_SUBSCRIBE_INTERVAL_NS);
+        }
+    }
+
+    private void startNextInterval() {
+        recentTopics.clear();
+        for (int index = dirtyTopics.nextSetBit(0); index >= 0; index = dirtyTopics.nextSetBit(index + 1)) {
+            updateSubscription(index);
         }
     }
 
@@ -135,6 +167,8 @@ public final class ParentLink {
         @Override
         public void onActivate(Connection connection) {
             announcedTopics.clear();
+            dirtyTopics.clear();
+            recentTopics.clear();
             connection.append(new OpenRelayLinkEncoder());
         }
 

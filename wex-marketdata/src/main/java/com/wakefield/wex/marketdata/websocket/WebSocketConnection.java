@@ -5,56 +5,52 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
-import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The server's end of one WebSocket. Netty's codecs run in an {@link EmbeddedChannel} on the node's own event loop, so
- * WebSocket subscribers share the relay's books without locks or thread hand-offs.
+ * The server's end of one WebSocket. Its {@link WebSocketCodec} runs on the node's own event loop, so WebSocket
+ * subscribers share the relay's books without locks or thread hand-offs.
  */
 final class WebSocketConnection implements ByteConnection.Handler {
-    private static final String PATH = "/feed";
-    private static final int MAX_MESSAGE_LENGTH = 256 * 1024;
-    /** Bounds what the codecs buffer for a client that has not logged in. */
-    private static final int MAX_INPUT_BYTES_BEFORE_LOGIN = 16 * 1024;
+    private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
 
-    private static final WebSocketServerProtocolConfig PROTOCOL_CONFIG = WebSocketServerProtocolConfig.newBuilder()
-            .websocketPath(PATH)
-            .checkStartsWith(true)
-            .dropPongFrames(false)
-            .sendCloseFrame(null)
-            .maxFramePayloadLength(MAX_MESSAGE_LENGTH)
-            .build();
+    /** Bounds what the codecs buffer for a client that has not logged in, and therefore has no quota. */
+    private static final int MAX_INPUT_BYTES_BEFORE_LOGIN = 16 * 1024;
 
     private final EventLoop loop;
     private final Listener listener;
     private final ByteConnection connection;
+    private final OutputBuffer sharedOutput;
     private final Timer flushTimer;
-    private final EmbeddedChannel channel = createChannel();
+    private final WebSocketCodec codec = new WebSocketCodec();
+    private final EmbeddedChannel channel = codec.getChannel();
+    private @Nullable ByteArrayOutputStream fragments;
     private boolean isTlsTaskRunning;
-    private long remainingInputBytes = MAX_INPUT_BYTES_BEFORE_LOGIN;
+    private volatile boolean isClosed;
+    private long remainingInputBytes = WebSocketCodec.MAX_REQUEST_LENGTH + MAX_INPUT_BYTES_BEFORE_LOGIN;
 
     /** Receives the events of a WebSocket. */
     interface Listener {
@@ -63,36 +59,27 @@ final class WebSocketConnection implements ByteConnection.Handler {
 
         void onPong(long position);
 
+        /** Follows each read. {@code byteCount} is the memory that holds an incomplete message. */
+        void onInputBuffered(int byteCount);
+
+        /** Follows each write that leaves {@code byteCount} bytes unsent. */
+        void onOutputBuffered(int byteCount);
+
         /** Called exactly once, and never from inside a method of the connection. */
         void onClose();
     }
 
-    WebSocketConnection(EventLoop loop, Socket socket, @Nullable TlsServer tls, Listener listener) {
+    /** {@code sharedOutput} is empty between calls, so that all connections of {@code loop} can use the same one. */
+    WebSocketConnection(
+            EventLoop loop, Socket socket, @Nullable TlsServer tls, OutputBuffer sharedOutput, Listener listener) {
         this.loop = loop;
         this.listener = listener;
         this.connection = new ByteConnection(socket, this);
+        this.sharedOutput = sharedOutput;
         this.flushTimer = loop.createTimer(this::flushOutput);
         if (tls != null) {
-            channel.pipeline().addFirst(tls.createHandler(task -> runTlsTask(tls.worker(), task)));
+            codec.enableTls(tls.createEngine(), task -> runTlsTask(tls.worker(), task));
         }
-    }
-
-    /** Makes the JVM load the classes that an upgrade needs, by passing one through a channel without a socket. */
-    static void loadCodecClasses() {
-        String upgradeRequest = "GET " + PATH + " HTTP/1.1\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
-                + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
-        EmbeddedChannel channel = createChannel();
-        channel.writeInbound(Unpooled.copiedBuffer(upgradeRequest, UTF_8));
-        channel.finishAndReleaseAll();
-    }
-
-    private static EmbeddedChannel createChannel() {
-        return new EmbeddedChannel(
-                new HttpServerCodec(),
-                new HttpObjectAggregator(0),
-                new WebSocketServerProtocolHandler(PROTOCOL_CONFIG),
-                new WebSocketFrameAggregator(MAX_MESSAGE_LENGTH),
-                new FailureForwarder());
     }
 
     /** Call this when the client has logged in. */
@@ -113,36 +100,43 @@ final class WebSocketConnection implements ByteConnection.Handler {
         sendMessage(new PingWebSocketFrame(Unpooled.copyLong(position)));
     }
 
+    /** Writes the messages now instead of in the next iteration. They share a TLS record and a write. */
+    void flush() {
+        if (flushTimer.isScheduled()) {
+            flushTimer.cancel();
+            flushOutput();
+        }
+    }
+
     /** Reports {@code cause} as an error message, or as an HTTP response before the upgrade, and closes. */
     void disconnect(String cause) {
-        if (channel.pipeline().get(HttpServerCodec.class) == null) {
+        if (codec.isUpgraded()) {
             sendText(FeedJson.encodeError(cause));
-            sendMessage(new CloseWebSocketFrame(WebSocketCloseStatus.POLICY_VIOLATION));
+            closeWith(new CloseWebSocketFrame(WebSocketCloseStatus.POLICY_VIOLATION));
         } else {
-            sendMessage(new DefaultFullHttpResponse(
+            closeWith(new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_0, HttpResponseStatus.BAD_REQUEST, Unpooled.copiedBuffer(cause, UTF_8)));
         }
-        flushOutput();
-        connection.close();
     }
 
     @Override
     public void onInput(ByteBuffer input) {
-        if (!channel.isOpen()) {
-            flushOutput();
-            return;
-        }
         remainingInputBytes -= input.remaining();
         if (remainingInputBytes < 0) {
             disconnect("no login within the first " + MAX_INPUT_BYTES_BEFORE_LOGIN + " bytes");
             return;
         }
-        channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input));
+        boolean wasUpgraded = codec.isUpgraded();
+        runCodec(() -> channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input)));
+        if (codec.isUpgraded() && !wasUpgraded) {
+            remainingInputBytes = MAX_INPUT_BYTES_BEFORE_LOGIN;
+        }
         dispatchMessages();
     }
 
     @Override
     public void onClose() {
+        isClosed = true;
         loop.execute(() -> {
             listener.onClose();
             releaseChannel();
@@ -151,31 +145,51 @@ final class WebSocketConnection implements ByteConnection.Handler {
 
     /** The channel is not thread-safe, so the event loop leaves it alone until {@code task} has ended. */
     private void runTlsTask(Worker worker, Runnable task) {
+        if (codec.isUpgraded()) {
+            // A renegotiation, during which no book could be sent.
+            connection.close();
+            return;
+        }
         isTlsTaskRunning = true;
         connection.setReadEnabled(false);
-        loop.execute(() -> worker.execute(task, this::onTlsTaskEnd));
+        Runnable skippableTask = () -> {
+            if (!isClosed) {
+                task.run();
+            }
+        };
+        loop.execute(() -> worker.execute(skippableTask, this::onTlsTaskEnd));
     }
 
     private void onTlsTaskEnd() {
         isTlsTaskRunning = false;
-        if (connection.isClosed()) {
+        if (isClosed) {
             releaseChannel();
         } else {
             connection.setReadEnabled(true);
-            channel.runPendingTasks();
+            runCodec(channel::runPendingTasks);
             dispatchMessages();
         }
     }
 
     private void releaseChannel() {
         if (!isTlsTaskRunning) {
-            channel.finishAndReleaseAll();
+            runCodec(channel::finishAndReleaseAll);
+        }
+    }
+
+    /** A channel throws the exceptions that reach none of its handlers, as after it has closed, even checked ones. */
+    private void runCodec(Runnable operation) {
+        try {
+            operation.run();
+        } catch (Exception e) {
+            LOG.debug("a WebSocket's codec has failed", e);
+            connection.close();
         }
     }
 
     private void dispatchMessages() {
         scheduleFlush();
-        while (!connection.isClosed() && !channel.inboundMessages().isEmpty()) {
+        while (!isClosed && !channel.inboundMessages().isEmpty()) {
             Object message = channel.readInbound();
             try {
                 dispatchMessage(message);
@@ -185,27 +199,50 @@ final class WebSocketConnection implements ByteConnection.Handler {
                 ReferenceCountUtil.release(message);
             }
         }
+        if (!isClosed && !isTlsTaskRunning) {
+            listener.onInputBuffered(codec.getBufferedBytes() + (fragments == null ? 0 : 2 * fragments.size()));
+        }
     }
 
     private void dispatchMessage(Object message) {
-        if (message instanceof TextWebSocketFrame text) {
-            listener.onText(text.text());
+        if (message instanceof TextWebSocketFrame || message instanceof ContinuationWebSocketFrame) {
+            onFragment((WebSocketFrame) message);
         } else if (message instanceof PongWebSocketFrame pong) {
-            listener.onPong(
-                    pong.content().readableBytes() == Long.BYTES
-                            ? pong.content().readLong()
-                            : 0);
+            ByteBuf payload = pong.content();
+            listener.onPong(payload.readableBytes() == Long.BYTES ? payload.readLong() : 0);
+        } else if (message instanceof PingWebSocketFrame ping) {
+            sendMessage(new PongWebSocketFrame(ping.content().retain()));
+        } else if (message instanceof CloseWebSocketFrame close) {
+            closeWith(close.retain());
         } else if (message instanceof Throwable failure) {
             disconnect("invalid WebSocket input: " + failure.getMessage());
         } else {
-            disconnect("expected a WebSocket upgrade of " + PATH + ", then text messages");
+            disconnect("expected a WebSocket upgrade of " + WebSocketCodec.PATH + ", then text messages");
         }
+    }
+
+    private void onFragment(WebSocketFrame frame) {
+        ByteArrayOutputStream message = fragments == null ? new ByteArrayOutputStream() : fragments;
+        if (message.size() + frame.content().readableBytes() > WebSocketCodec.MAX_MESSAGE_LENGTH) {
+            throw new IllegalArgumentException("a message exceeds " + WebSocketCodec.MAX_MESSAGE_LENGTH + " bytes");
+        }
+        message.writeBytes(ByteBufUtil.getBytes(frame.content()));
+        fragments = frame.isFinalFragment() ? null : message;
+        if (frame.isFinalFragment()) {
+            listener.onText(message.toString(UTF_8));
+        }
+    }
+
+    private void closeWith(Object lastMessage) {
+        sendMessage(lastMessage);
+        writeOutput();
+        connection.close();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports a failure through the pipeline.
     private void sendMessage(Object message) {
-        if (channel.isOpen() && !connection.isClosed() && !isTlsTaskRunning) {
-            channel.writeOneOutbound(message, channel.voidPromise());
+        if (channel.isOpen() && !isClosed && !isTlsTaskRunning) {
+            runCodec(() -> channel.writeOneOutbound(message, channel.voidPromise()));
         } else {
             ReferenceCountUtil.release(message);
         }
@@ -218,27 +255,29 @@ final class WebSocketConnection implements ByteConnection.Handler {
         }
     }
 
-    /** Flushes once per series of messages, so that they share a TLS record and a write. */
     private void flushOutput() {
-        if (isTlsTaskRunning || connection.isClosed()) {
-            return;
-        }
-        channel.flush();
-        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
-            connection.appendBytes(bytes.nioBuffer());
-            bytes.release();
-        }
-        connection.flush();
-        if (!channel.isOpen() || connection.getPendingBytes() > FeedLimits.MAX_PENDING_BYTES) {
+        writeOutput();
+        if (connection.getPendingBytes() > FeedLimits.MAX_PENDING_BYTES) {
             connection.close();
+        } else if (connection.getPendingBytes() > 0) {
+            listener.onOutputBuffered(connection.getPendingBytes());
         }
     }
 
-    /** Queues a codec's exception as an inbound message. The channel would otherwise throw it into the event loop. */
-    private static final class FailureForwarder extends ChannelInboundHandlerAdapter {
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.fireChannelRead(cause);
+    private void writeOutput() {
+        if (isTlsTaskRunning || isClosed) {
+            return;
+        }
+        runCodec(channel::flush);
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            int length = bytes.readableBytes();
+            int offset = sharedOutput.claim(length);
+            sharedOutput.getBuffer().putBytes(offset, bytes.nioBuffer(), length);
+            bytes.release();
+        }
+        connection.sendBytes(sharedOutput);
+        if (!channel.isOpen()) {
+            connection.close();
         }
     }
 }

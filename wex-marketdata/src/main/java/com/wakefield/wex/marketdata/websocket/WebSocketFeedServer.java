@@ -12,6 +12,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.marketdata.conflation.FeedQuotas;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
@@ -19,13 +20,16 @@ import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +53,9 @@ public final class WebSocketFeedServer {
     private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
     private final byte[] moveMessage = FeedJson.encodeMove();
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final OutputBuffer sharedOutput = new OutputBuffer();
     private final Network.Listener listener;
-    private List<Account> accounts;
+    private Map<String, Account> accountsByUsername = Map.of();
     private boolean localOutage;
 
     public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
@@ -62,11 +67,11 @@ public final class WebSocketFeedServer {
                 .createServerContext(Service.WEBSOCKET)
                 .map(context -> new TlsServer(context, loop.createWorker("websocket-tls")))
                 .orElse(null);
-        this.accounts = cluster.getAccounts(AccessProtocol.FEED);
         this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
 
+        setAccounts(cluster.getAccounts(AccessProtocol.FEED));
         // Otherwise the first client's login would pause every other subscriber.
-        WebSocketConnection.loadCodecClasses();
+        WebSocketCodec.loadClasses();
         FeedRequest.loadParserClasses();
         listener = loop.getNetwork().listen(endpoint, Subscriber::new);
     }
@@ -87,21 +92,25 @@ public final class WebSocketFeedServer {
 
     /** Replaces the feed accounts, and disconnects the subscribers whose account is not among them. */
     public void setAccounts(List<Account> accounts) {
-        this.accounts = accounts;
+        accountsByUsername = accounts.stream()
+                .collect(Collectors.toMap(account -> account.credentials().username(), account -> account));
         for (Subscriber subscriber : subscribers) {
-            if (subscriber.account != null && !accounts.contains(subscriber.account)) {
+            Account account = subscriber.account;
+            if (account != null
+                    && !account.equals(
+                            accountsByUsername.get(account.credentials().username()))) {
                 subscriber.connection.disconnect(FeedLimits.ACCOUNT_CHANGED);
             }
         }
     }
 
     private @Nullable Account findAccount(String username, String password) {
-        return accounts.stream()
-                .filter(account -> account.credentials().username().equals(username)
+        Account account = accountsByUsername.get(username);
+        return account != null
                         && MessageDigest.isEqual(
-                                account.credentials().password().getBytes(UTF_8), password.getBytes(UTF_8)))
-                .findFirst()
-                .orElse(null);
+                                account.credentials().password().getBytes(UTF_8), password.getBytes(UTF_8))
+                ? account
+                : null;
     }
 
     private final class Subscriber implements WebSocketConnection.Listener, UpdateSink {
@@ -109,12 +118,13 @@ public final class WebSocketFeedServer {
         private final Timer checkTimer = loop.createTimer(this::checkTimeouts);
         private final Timer keepaliveTimer = loop.createTimer(() -> sendPing(0));
         private @Nullable SubscriberSession session;
+        private FeedQuotas.@Nullable Reservation reservation;
         private @Nullable Account account;
         private long deadlineNs;
         private boolean sentSinceCheck;
 
         Subscriber(Socket socket) {
-            connection = new WebSocketConnection(loop, socket, tls, this);
+            connection = new WebSocketConnection(loop, socket, tls, sharedOutput, this);
             setDeadline(LOGIN_TIMEOUT_NS);
             checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
             unauthenticated.add(connection);
@@ -130,11 +140,11 @@ public final class WebSocketFeedServer {
             } else if (session != null && type.equals("subscribe")) {
                 request.checkFieldNames("symbols", "min_sequences");
                 for (long symbol : request.getSymbols()) {
-                    session.subscribe(symbol, request.getMinSequence(symbol));
+                    session.getRequests().subscribe(symbol, request.getMinSequence(symbol));
                 }
             } else if (session != null && type.equals("unsubscribe")) {
                 request.checkFieldNames("symbols");
-                request.getSymbols().forEach(session::unsubscribe);
+                request.getSymbols().forEach(session.getRequests()::unsubscribe);
             } else {
                 connection.disconnect("type must be " + (session == null ? "login" : "subscribe or unsubscribe"));
             }
@@ -149,6 +159,23 @@ public final class WebSocketFeedServer {
         }
 
         @Override
+        public void onInputBuffered(int byteCount) {
+            if (session != null
+                    && reservation != null
+                    && !reservation.trySetInputBytes(
+                            byteCount + session.getRequests().getQueuedBytes())) {
+                connection.disconnect(reservation.describeInputRefusal());
+            }
+        }
+
+        @Override
+        public void onOutputBuffered(int byteCount) {
+            if (reservation != null && !reservation.trySetOutputBytes(byteCount)) {
+                connection.disconnect(reservation.describeOutputRefusal());
+            }
+        }
+
+        @Override
         public void onClose() {
             unauthenticated.remove(connection);
             subscribers.remove(this);
@@ -156,7 +183,9 @@ public final class WebSocketFeedServer {
             keepaliveTimer.cancel();
             if (session != null) {
                 session.close();
-                conflator.releaseConnection();
+            }
+            if (reservation != null) {
+                reservation.releaseAll();
             }
         }
 
@@ -172,6 +201,11 @@ public final class WebSocketFeedServer {
         }
 
         @Override
+        public void flush() {
+            connection.flush();
+        }
+
+        @Override
         public void sendRejection(long symbol, SubscribeRejectReason reason) {
             connection.sendText(FeedJson.encodeRejection(symbol, reason));
         }
@@ -182,12 +216,17 @@ public final class WebSocketFeedServer {
             account = findAccount(request.getText("username"), request.getText("password"));
             if (account == null) {
                 connection.disconnect("unknown username or wrong password");
-            } else if (!conflator.reserveConnection()) {
-                connection.disconnect(conflator.describeConnectionLimit());
+                return;
+            }
+            reservation = conflator
+                    .getAccountQuotas()
+                    .tryReserve(account.credentials().username());
+            if (reservation == null) {
+                connection.disconnect(conflator.getAccountQuotas().describeConnectionRefusal());
             } else {
                 unauthenticated.remove(connection);
                 connection.removeInputLimit();
-                session = conflator.openSession(conflation, encodings, this);
+                session = conflator.openSession(conflation, encodings, this, reservation);
                 setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
                 keepaliveTimer.scheduleRepeating(KEEPALIVE_INTERVAL_NS);
                 connection.sendText(loggedInMessage);

@@ -35,7 +35,8 @@ class SubscriberSessionTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess process = simulation.startProcess("relay");
     private final CountingSource source = new CountingSource();
-    private final Conflator conflator = new Conflator(process.getLoop(), LISTINGS, source, new FeedLimits(2, 25));
+    private final Conflator conflator =
+            new Conflator(process.getLoop(), LISTINGS, source, new FeedLimits(20, 30, 1 << 20, 1 << 20));
     private final EncodingCache encodings =
             new EncodingCache(conflator.getTopics(), (symbol, book) -> source.encodeBook(symbol));
 
@@ -115,7 +116,7 @@ class SubscriberSessionTest {
 
         first.session.close();
         assertThat(source.symbols).containsExactly(SYMBOLS.get(0));
-        second.session.unsubscribe(SYMBOLS.get(0));
+        runMillisecond(() -> second.session.getRequests().unsubscribe(SYMBOLS.get(0)));
 
         assertThat(source.symbols).isEmpty();
     }
@@ -127,14 +128,32 @@ class SubscriberSessionTest {
 
         assertThat(new Reader(Symbols.ALL).rejection).isEqualTo(SubscribeRejectReason.SUBSCRIPTION_LIMIT);
         first.session.close();
+        first.reservation.releaseAll();
         assertThat(new Reader(Symbols.ALL).rejection).isNull();
     }
 
     @Test
     void shouldRefuseConnectionsPastTheLimitUntilOthersEnd() {
-        assertThat(Stream.generate(conflator::reserveConnection).limit(3)).containsExactly(true, true, false);
-        conflator.releaseConnection();
-        assertThat(conflator.reserveConnection()).isTrue();
+        FeedQuotas quotas = conflator.getAccountQuotas();
+        List<FeedQuotas.Reservation> reservations =
+                Stream.generate(() -> quotas.tryReserve("feed-1")).limit(16).toList();
+        assertThat(reservations).doesNotContainNull();
+        assertThat(quotas.tryReserve("feed-1")).isNull();
+
+        reservations.get(0).releaseAll();
+
+        assertThat(quotas.tryReserve("feed-1")).isNotNull();
+        assertThat(quotas.tryReserve("feed-2")).isNotNull();
+    }
+
+    @Test
+    void shouldRefuseOnlyLargeOutputBuffersOnceAnAccountHasUsedItsQuota() {
+        FeedQuotas quotas = conflator.getAccountQuotas();
+        assertThat(quotas.tryReserve("feed-1").trySetOutputBytes(840_000)).isTrue();
+
+        assertThat(quotas.tryReserve("feed-1").trySetOutputBytes(100_000)).isFalse();
+        assertThat(quotas.tryReserve("feed-1").trySetOutputBytes(1_000)).isTrue();
+        assertThat(quotas.tryReserve("feed-2").trySetOutputBytes(100_000)).isTrue();
     }
 
     private void markChanged(long symbol) {
@@ -169,6 +188,7 @@ class SubscriberSessionTest {
     }
 
     private final class Reader implements UpdateSink {
+        final FeedQuotas.Reservation reservation = conflator.getAccountQuotas().tryReserve("feed-1");
         final SubscriberSession session;
         final Set<Long> writeTimesMs = new HashSet<>();
         final List<Long> sentSymbols = new ArrayList<>();
@@ -182,8 +202,8 @@ class SubscriberSessionTest {
         }
 
         Reader(long symbol, int intervalMs) {
-            session = conflator.openSession(new Conflation(10, intervalMs), encodings, this);
-            runMillisecond(() -> session.subscribe(symbol, 0));
+            session = conflator.openSession(new Conflation(10, intervalMs), encodings, this, reservation);
+            runMillisecond(() -> session.getRequests().subscribe(symbol, 0));
         }
 
         void readBytes(int length) {
@@ -204,6 +224,9 @@ class SubscriberSessionTest {
         public void sendPing(long position) {
             pings.add(position);
         }
+
+        @Override
+        public void flush() {}
 
         @Override
         public void sendRejection(long symbol, SubscribeRejectReason reason) {

@@ -120,6 +120,10 @@ final class LoadSubscriber implements FeedListener {
                 "a relay rejected a subscription of subscriber " + plan.index() + ": " + reason);
     }
 
+    /** The thread reports the cause once for all of its subscribers. */
+    @Override
+    public void onLoginRefused(String cause) {}
+
     @Override
     public void onConnectionError(Endpoint server, DisconnectReason reason, String message) {
         statistics.connectionErrorCount++;
