@@ -8,6 +8,7 @@
     <type name="Nonce" primitiveType="uint8" length="16"/>
     <type name="Signature" primitiveType="uint8" length="32"/>
     <type name="Username" primitiveType="char" length="32" characterEncoding="US-ASCII"/>
+    <type name="DayName" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <enum name="DisconnectReason" encodingType="uint8">
       <validValue name="CLOSED">0</validValue>
       <validValue name="CONNECTION_LOST">1</validValue>
@@ -17,6 +18,7 @@
       <validValue name="AUTHENTICATION_FAILED">5</validValue>
       <validValue name="LIMIT_EXCEEDED">6</validValue>
       <validValue name="LOGIN_REJECTED">7</validValue>
+      <validValue name="IDENTITY_MISMATCH" description="Only between nodes.">8</validValue>
     </enum>
   </types>
 
@@ -46,4 +48,10 @@
   </sbe:message>
 
   <sbe:message name="Compressed" id="6" description="Its payload is an LZ4 block of whole frames."/>
+
+  <sbe:message name="Introduction" id="7" description="From a node, before its ChallengeResponse.">
+    <field name="nodeName" id="1" type="Username"/>
+    <field name="day" id="2" type="DayName" description="The cluster and its trading day."/>
+    <field name="replicaSet" id="3" type="Username" description="Empty if the node belongs to none."/>
+  </sbe:message>
 </sbe:messageSchema>

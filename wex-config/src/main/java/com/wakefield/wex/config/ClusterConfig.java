@@ -3,6 +3,7 @@ package com.wakefield.wex.config;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.NodeIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +157,26 @@ public record ClusterConfig(
             }
         }
         return rulesBySession;
+    }
+
+    /** Returns the name of the replica set that {@code node} belongs to or follows, or an empty string. */
+    public String getReplicaSetName(NodeConfig node) {
+        if (node.kind() == NodeKind.FIX_GATEWAY) {
+            return formatFixShardName(getFixShard(node));
+        }
+        return node.kind().hasPartition() ? formatPartitionName(node.partition()) : "";
+    }
+
+    public static String formatPartitionName(int partition) {
+        return "partition-" + partition;
+    }
+
+    public static String formatFixShardName(int shard) {
+        return "fix-shard-" + shard;
+    }
+
+    public NodeIdentity getNodeIdentity(NodeConfig node) {
+        return new NodeIdentity(node.name(), day.toString(), getReplicaSetName(node));
     }
 
     /** Returns what {@code node} authenticates with when it connects to another node. */

@@ -6,10 +6,11 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 public final class LinkErrors {
     private LinkErrors() {}
 
-    /** A link's password is {@link ClusterConfig#clusterSecret}, so a wrong one has only two causes. */
+    /**
+     * A link's password is {@link ClusterConfig#clusterSecret}, and a node of another day is refused before it is
+     * checked.
+     */
     public static String describeError(DisconnectReason reason, String message) {
-        return reason == DisconnectReason.AUTHENTICATION_FAILED
-                ? "the peer is on another trading day (normal during 'wex admin next-day') or has another cluster.secret"
-                : message;
+        return reason == DisconnectReason.AUTHENTICATION_FAILED ? "the peer has another cluster.secret" : message;
     }
 }

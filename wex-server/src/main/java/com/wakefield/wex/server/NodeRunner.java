@@ -147,6 +147,7 @@ final class NodeRunner {
     }
 
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {
+        loop.setNodeIdentity(startConfig.getNodeIdentity(nodeConfig));
         Disk disk = new FileSystemDisk(dataDirectory, PageCache::evictFile);
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, startConfig, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);

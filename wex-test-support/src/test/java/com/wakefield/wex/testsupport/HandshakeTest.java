@@ -17,7 +17,9 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.NodeIdentity;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
@@ -25,6 +27,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeTest {
     private final Simulation simulation = new Simulation(1);
@@ -44,6 +47,29 @@ class HandshakeTest {
         assertThat(client.closeReasons).containsExactly(DisconnectReason.AUTHENTICATION_FAILED);
         assertThat(client.closeMessage).isEqualTo("unknown username or wrong password");
         assertThat(server.openCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"day 1, partition-0", "day 2, partition-1"})
+    void shouldRefuseANodeOfAnotherDayOrReplicaSetByName(String day, String replicaSet) {
+        connectAsNode(new NodeIdentity("b", day, replicaSet));
+
+        simulation.runUntil(client::hasClosed, TIMEOUT);
+
+        assertThat(client.closeReasons).containsExactly(DisconnectReason.IDENTITY_MISMATCH);
+        assertThat(client.closeMessage)
+                .isEqualTo("b belongs to " + replicaSet + " of " + day + ", but a belongs to partition-0 of day 2");
+        assertThat(server.openCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "partition-0"})
+    void shouldAcceptANodeOfTheSameDay(String replicaSet) {
+        connectAsNode(new NodeIdentity("b", "day 2", replicaSet));
+
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(client.openCount).isOne();
     }
 
     @Test
@@ -156,5 +182,12 @@ class HandshakeTest {
         simulation.runUntil(rawPeer::isClosed, TIMEOUT);
         assertThat(server.openCount).isZero();
         return rawPeer.getCloseText();
+    }
+
+    private void connectAsNode(NodeIdentity identity) {
+        serverLoop.setNodeIdentity(new NodeIdentity("a", "day 2", "partition-0"));
+        clientLoop.setNodeIdentity(identity);
+        serverLoop.listen(ENDPOINT, OPTIONS, server);
+        clientLoop.connect(ENDPOINT, OPTIONS, CREDENTIALS, client);
     }
 }

@@ -6,21 +6,34 @@ import com.wakefield.wex.protocol.codec.AuthenticatedDecoder;
 import com.wakefield.wex.protocol.codec.ChallengeDecoder;
 import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.IntroductionEncoder;
 import java.security.MessageDigest;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Handles an outgoing connection until the server has proved that it knows the password too. */
 final class ClientHandshake implements ConnectionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientHandshake.class);
+
     private final Signer signer;
     private final Credentials credentials;
+    private final @Nullable NodeIdentity identity;
     private final ConnectionHandler handler;
     private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
     private final byte[] clientNonce = new byte[Signer.NONCE_LENGTH];
     private int expectedType = ChallengeDecoder.TEMPLATE_ID;
 
-    ClientHandshake(Signer signer, RandomGenerator random, Credentials credentials, ConnectionHandler handler) {
+    ClientHandshake(
+            Signer signer,
+            RandomGenerator random,
+            Credentials credentials,
+            @Nullable NodeIdentity identity,
+            ConnectionHandler handler) {
         this.signer = signer;
         this.credentials = credentials;
+        this.identity = identity;
         this.handler = handler;
         random.nextBytes(clientNonce);
     }
@@ -39,6 +52,9 @@ final class ClientHandshake implements ConnectionHandler {
 
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
+        if (reason == DisconnectReason.IDENTITY_MISMATCH) {
+            LOG.warn("refused by a node: {}", message);
+        }
         handler.onClose(connection, reason, message);
     }
 
@@ -50,6 +66,9 @@ final class ClientHandshake implements ConnectionHandler {
                     credentials.username() + " needs protocol version " + ProtocolVersion.CURRENT
                             + ", but the server has version " + serverVersion);
             return;
+        }
+        if (identity != null) {
+            identity.encode(connection.append(new IntroductionEncoder()));
         }
         challenge.getServerNonce(serverNonce, 0, serverNonce.length);
         connection

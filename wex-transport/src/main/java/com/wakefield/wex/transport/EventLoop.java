@@ -54,6 +54,7 @@ public final class EventLoop implements AutoCloseable {
     private long completePollNs;
 
     private long previousPollNs;
+    private @Nullable NodeIdentity nodeIdentity;
 
     public EventLoop(Platform platform) {
         this.platform = platform;
@@ -146,12 +147,18 @@ public final class EventLoop implements AutoCloseable {
         }
     }
 
+    /** Makes each later handshake state {@code identity}, and refuse a node whose identity is incompatible. */
+    public void setNodeIdentity(NodeIdentity identity) {
+        nodeIdentity = identity;
+    }
+
     /** Accepts connections on {@code endpoint} and passes those that authenticate to {@code acceptor}. */
     public Network.Listener listen(Endpoint endpoint, ConnectionOptions options, Acceptor acceptor) {
         UnauthenticatedConnections<Connection> unauthenticated = new UnauthenticatedConnections<>(
                 (connection, cause) -> connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, cause));
         return network.listen(endpoint, socket -> {
-            ServerHandshake handshake = new ServerHandshake(signer, getRandom(), acceptor, unauthenticated);
+            ServerHandshake handshake =
+                    new ServerHandshake(signer, getRandom(), acceptor, nodeIdentity, unauthenticated);
             handshake.sendChallenge(new Connection(this, socket, options, handshake));
         });
     }
@@ -159,7 +166,7 @@ public final class EventLoop implements AutoCloseable {
     /** Connects and authenticates. {@code handler} gets {@code onOpen} on success, and {@code onClose} in any case. */
     public Connection connect(
             Endpoint endpoint, ConnectionOptions options, Credentials credentials, ConnectionHandler handler) {
-        ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, handler);
+        ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, nodeIdentity, handler);
         Endpoint target = redirects.resolveEndpoint(endpoint);
         Connection connection = new Connection(this, network.connect(target), options, handshake);
         if (options.pacing() != Pacing.NONE && !Endpoint.isLoopback(target.host())) {

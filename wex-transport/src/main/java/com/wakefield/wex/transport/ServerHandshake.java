@@ -6,9 +6,11 @@ import com.wakefield.wex.protocol.codec.AuthenticatedEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeResponseDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.IntroductionDecoder;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ final class ServerHandshake implements ConnectionHandler {
 
     private final Signer signer;
     private final Acceptor acceptor;
+    private final @Nullable NodeIdentity identity;
     private final UnauthenticatedConnections<Connection> unauthenticated;
     private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
 
@@ -25,9 +28,11 @@ final class ServerHandshake implements ConnectionHandler {
             Signer signer,
             RandomGenerator random,
             Acceptor acceptor,
+            @Nullable NodeIdentity identity,
             UnauthenticatedConnections<Connection> unauthenticated) {
         this.signer = signer;
         this.acceptor = acceptor;
+        this.identity = identity;
         this.unauthenticated = unauthenticated;
         random.nextBytes(serverNonce);
     }
@@ -43,6 +48,10 @@ final class ServerHandshake implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, Frame frame) {
+        if (frame.getType() == IntroductionDecoder.TEMPLATE_ID) {
+            checkIdentity(connection, NodeIdentity.decode(frame.decode(new IntroductionDecoder())));
+            return;
+        }
         if (frame.getType() != ChallengeResponseDecoder.TEMPLATE_ID) {
             throw frame.createUnexpectedTypeException();
         }
@@ -85,5 +94,13 @@ final class ServerHandshake implements ConnectionHandler {
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
         unauthenticated.remove(connection);
+    }
+
+    private void checkIdentity(Connection connection, NodeIdentity client) {
+        if (identity != null && !identity.isCompatibleWith(client)) {
+            String cause = client + ", but " + identity;
+            LOG.warn("refused a node: {}", cause);
+            connection.disconnect(DisconnectReason.IDENTITY_MISMATCH, cause);
+        }
     }
 }

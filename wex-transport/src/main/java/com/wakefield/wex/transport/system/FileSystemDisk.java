@@ -2,10 +2,13 @@ package com.wakefield.wex.transport.system;
 
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.DiskTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A directory of the file system. */
-public final class FileSystemDisk implements Disk {
+public final class FileSystemDisk implements DiskTree {
     private final Path directory;
     private final Consumer<Path> cacheEvictor;
 
@@ -65,6 +68,50 @@ public final class FileSystemDisk implements Disk {
     @Override
     public Optional<Disk> findSubdirectory(String name) {
         return Optional.of(directory.resolve(name)).filter(Files::isDirectory).map(FileSystemDisk::new);
+    }
+
+    @Override
+    public DiskTree openSubdirectory(String name) {
+        FileSystemDisk subdirectory = new FileSystemDisk(directory.resolve(name));
+        syncDirectory();
+        return subdirectory;
+    }
+
+    @Override
+    public boolean tryLink(String name, DiskTree target) {
+        Path path = directory.resolve(name);
+        Path link = ((FileSystemDisk) target).directory.resolve(name);
+        try {
+            if (Files.isSymbolicLink(path)) {
+                // A relative link would resolve differently in target.
+                Files.createSymbolicLink(
+                        link,
+                        directory
+                                .toRealPath()
+                                .resolve(Files.readSymbolicLink(path))
+                                .normalize());
+            } else {
+                Files.createLink(link, path);
+            }
+            return true;
+        } catch (FileSystemException e) {
+            return false;
+        } catch (IOException e) {
+            throw describeFailure("link", path, e);
+        }
+    }
+
+    @Override
+    public void deleteTree(String name) {
+        Path path = directory.resolve(name);
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            FileSystemDisk subdirectory = new FileSystemDisk(path);
+            subdirectory.listFiles().forEach(subdirectory::deleteTree);
+            if (isMountPoint(path)) {
+                return;
+            }
+        }
+        delete(name);
     }
 
     @Override
@@ -121,6 +168,14 @@ public final class FileSystemDisk implements Disk {
     @Override
     public String toString() {
         return directory.toString();
+    }
+
+    private boolean isMountPoint(Path subdirectory) {
+        try {
+            return !Files.getFileStore(subdirectory).equals(Files.getFileStore(directory));
+        } catch (IOException e) {
+            throw describeFailure("find the device of", subdirectory, e);
+        }
     }
 
     static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {

@@ -1,0 +1,20 @@
+package com.wakefield.wex.transport;
+
+/**
+ * A {@link Disk} with the operations that move data between directories. {@link #rename} applies to subdirectories too.
+ */
+public interface DiskTree extends Disk {
+    /** Returns the subdirectory {@code name}, and creates it durably if it does not exist. */
+    DiskTree openSubdirectory(String name);
+
+    /**
+     * Makes the file or symbolic link {@code name} appear in {@code target} too, without copying data. Returns false if
+     * that is impossible, as for a subdirectory or across devices.
+     */
+    boolean tryLink(String name, DiskTree target);
+
+    /**
+     * Deletes {@code name} if it exists, and everything in it unless it is a symbolic link. A mount point is emptied.
+     */
+    void deleteTree(String name);
+}
