@@ -38,7 +38,7 @@
     <field name="expired" id="8" type="BooleanType" sinceVersion="2" description="An enter or replace waited too long."/>
   </sbe:message>
 
-  <sbe:message name="ContinueInput" id="34" description="Runs one step of the oldest unfinished mass cancel."/>
+  <sbe:message name="ContinueInput" id="34" description="Runs one step of an unfinished mass cancel."/>
 
   <sbe:message name="LinkProgressInput" id="35" description="Follows inputs of one gateway. The matcher ignores it.">
     <field name="linkId" id="1" type="int64"/>
@@ -85,5 +85,22 @@
 
   <sbe:message name="RecoveryInput" id="43" description="Saved entries may be lost: renumbers, notifies and cancels.">
     <field name="recoveryNumber" id="1" type="uint16" description="No effect unless it is the highest so far."/>
+  </sbe:message>
+
+  <sbe:message name="PartitionRulesInput" id="44" description="Sets the rules and limits of the inputs that follow.">
+    <field name="maxOpenOrdersPerSession" id="1" type="int32"/>
+    <field name="maxOpenOrders" id="2" type="int32"/>
+    <field name="maxSweepOrders" id="3" type="int32"/>
+    <field name="rulesVersion" id="4" type="uint16" description="Never lower than before."/>
+  </sbe:message>
+
+  <sbe:message name="ReferencePriceInput" id="47" description="No effect if the symbol is not listed.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="referencePrice" id="2" type="int32" description="Applies instead of the last price until a trade."/>
+  </sbe:message>
+
+  <sbe:message name="DelistInput" id="48" description="Keeps a listed symbol closed, or ends that.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="delisted" id="2" type="BooleanType"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -51,6 +51,7 @@
       <validValue name="QUANTITY_LIMIT">21</validValue>
       <validValue name="NOTIONAL_LIMIT">22</validValue>
       <validValue name="RATE_LIMIT">23</validValue>
+      <validValue name="SWEEP_LIMIT">24</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
     </enum>
     <enum name="Liquidity" encodingType="uint8">

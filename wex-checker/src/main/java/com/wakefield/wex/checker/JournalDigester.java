@@ -11,6 +11,7 @@ import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
@@ -147,6 +148,7 @@ final class JournalDigester {
         exchange.onInput(timestampNs, input);
         if (input.getType() == HaltInputDecoder.TEMPLATE_ID
                 || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID
+                || input.getType() == DelistInputDecoder.TEMPLATE_ID
                 || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
             // A change of status is an event without a report.
             changedFeeds.addAll(feeds.values());

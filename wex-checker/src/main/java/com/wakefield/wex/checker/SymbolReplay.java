@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Checks the matching of one symbol without a journal. The first event of each input says what the input was, so the
  * reference book can execute the inputs in the order of their symbol sequences, up to the first one that is missing.
  *
- * <p>Histories hold neither the members of sessions nor the collars, so a symbol is checked only up to the first input
- * whose matching self-trade prevention or a collar has changed.
+ * <p>Histories hold neither the members of sessions nor the limits, so a symbol is checked only up to the first input
+ * whose matching self-trade prevention, a collar or the sweep limit has changed.
  */
 final class SymbolReplay {
+    private static final Set<Reason> PROTECTION_REASONS =
+            Set.of(Reason.SELF_TRADE, Reason.PRICE_COLLAR, Reason.SWEEP_LIMIT);
+
     private final ReferenceBook book;
     private final FeedVerifier feeds;
     private final Findings findings = new Findings();
@@ -57,7 +61,7 @@ final class SymbolReplay {
     /** Adds a received event. {@code terms} are those of the request that it answers. */
     void addEvent(ReportDecoder report, RequestTerms terms) {
         SymbolEvent event = SymbolEvent.fromReport(report);
-        if (event.reason() == Reason.SELF_TRADE || event.reason() == Reason.PRICE_COLLAR) {
+        if (PROTECTION_REASONS.contains(event.reason())) {
             firstProtectionSequence = Math.min(firstProtectionSequence, event.symbolSequence());
         }
         if (diverged) {

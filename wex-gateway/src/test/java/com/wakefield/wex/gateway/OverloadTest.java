@@ -98,8 +98,12 @@ class OverloadTest {
             }
         }
         member.getProcess().pause();
-        otherMember.enter(1, ACME, Side.SELL, orderCount);
-        exchange.waitUntil(() -> otherMember.getReports().size() == 1 + orderCount);
+        for (int orderId = 1; orderId <= 3; orderId++) {
+            // One order may not sweep them all.
+            otherMember.enter(orderId, ACME, Side.SELL, orderCount / 3);
+            exchange.runForMs(100);
+        }
+        exchange.waitUntil(() -> otherMember.getReports().size() == 3 + orderCount);
 
         member.getProcess().resume();
         exchange.waitUntil(() -> member.getReports().size() == 2 * orderCount);

@@ -23,7 +23,8 @@ public interface BookListener {
     void onOrderDeleted(int listingIndex, long exchangeOrderId);
 
     /** An order lost its priority without trading, and rests under a new ID with {@code quantity} shares open. */
-    void onOrderReplaced(int listingIndex, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity);
+    void onOrderReplaced(
+            int listingIndex, long previousExchangeOrderId, long exchangeOrderId, Side side, int price, int quantity);
 
     /** {@link OrderBook#getStatus()} has changed. That is an event of the symbol, with its own sequence number. */
     default void onStatusChanged(OrderBook book) {}

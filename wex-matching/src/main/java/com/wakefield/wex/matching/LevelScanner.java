@@ -11,27 +11,49 @@ final class LevelScanner {
     private final PriceTrie trie;
     private final long[] levels = new long[MAX_BATCH_SIZE];
     private final int[] keys = new int[MAX_BATCH_SIZE];
+    private int scannedLevelCount;
+    private int scannedOrderCount;
 
     LevelScanner(MarketState state) {
         priceLevels = state.levels;
         trie = state.trie;
     }
 
-    /** Returns the key at which the levels add up to {@code quantity}, or {@code NO_KEY} if past {@code limitKey}. */
-    int findFillKey(long side, int limitKey, int quantity) {
+    /**
+     * Returns the key at which the levels add up to {@code quantity}. Returns {@code NO_KEY} if that is past
+     * {@code limitKey}, or if the levels before it have more than {@code maxOrderCount} orders.
+     */
+    int findFillKey(long side, int limitKey, int quantity, int maxOrderCount) {
+        scannedLevelCount = 0;
+        scannedOrderCount = 0;
         long missingQuantity = quantity;
         int key = BookSide.getBestKey(side);
         for (int batchSize = 1; key <= limitKey; batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE)) {
             int levelCount = loadBatch(side, key, batchSize);
             for (int index = 0; index < levelCount && keys[index] <= limitKey; index++) {
+                scannedLevelCount++;
+                scannedOrderCount += Level.getOrderCount(levels[index]);
                 missingQuantity -= Level.getQuantity(levels[index]);
                 if (missingQuantity <= 0) {
                     return keys[index];
+                }
+                if (scannedOrderCount > maxOrderCount) {
+                    return NO_KEY;
                 }
             }
             key = priceLevels.findNextKey(side, keys[levelCount - 1]);
         }
         return NO_KEY;
+    }
+
+    /** Returns the number of levels that the last {@link #findFillKey} added up. */
+    int getScannedLevelCount() {
+        return scannedLevelCount;
+    }
+
+    /** Returns the number of orders in those levels. */
+    int getScannedOrderCount() {
+        return scannedOrderCount;
     }
 
     /**

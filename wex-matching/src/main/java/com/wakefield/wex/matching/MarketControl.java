@@ -4,19 +4,23 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
@@ -42,10 +46,15 @@ final class MarketControl {
 
     void applyInput(Frame input) {
         switch (input.getType()) {
-            case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueOldestMassCancel();
-            case LoginInputDecoder.TEMPLATE_ID -> onLogin(input);
+            case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueNextMassCancel();
+            case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(new LoginInputDecoder()));
             case ListSymbolInputDecoder.TEMPLATE_ID -> onListSymbol(input.decode(new ListSymbolInputDecoder()));
             case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new StartDayInputDecoder()));
+            case PartitionRulesInputDecoder.TEMPLATE_ID ->
+                onPartitionRules(input.decode(new PartitionRulesInputDecoder()));
+            case ReferencePriceInputDecoder.TEMPLATE_ID ->
+                onReferencePrice(input.decode(new ReferencePriceInputDecoder()));
+            case DelistInputDecoder.TEMPLATE_ID -> onDelist(input.decode(new DelistInputDecoder()));
             case SymbolRulesInputDecoder.TEMPLATE_ID -> onSymbolRules(input.decode(new SymbolRulesInputDecoder()));
             case SessionRulesInputDecoder.TEMPLATE_ID -> onSessionRules(input.decode(new SessionRulesInputDecoder()));
             case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
@@ -59,12 +68,12 @@ final class MarketControl {
         }
     }
 
-    private void onLogin(Frame frame) {
-        LoginInputDecoder input = frame.decode(new LoginInputDecoder());
+    private void onLogin(LoginInputDecoder input) {
         Session session = state.findOrAddSession(input.session());
         if (input.loginNumber() > session.loginNumber) {
             session.loginNumber = input.loginNumber();
             session.loginToken = input.loginToken();
+            session.loginHistory.addLogin(session.loginNumber, session.highestOrderId);
             state.setGracePeriodMs(session, input.cancelOnDisconnectMs());
         }
     }
@@ -74,15 +83,51 @@ final class MarketControl {
     }
 
     private void onStartDay(StartDayInputDecoder input) {
-        if (input.rulesVersion() != MarketRules.VERSION) {
-            throw new IllegalStateException(
-                    "journal has rulesVersion " + input.rulesVersion() + ", expected " + MarketRules.VERSION);
-        }
+        PartitionRules rules = PartitionRules.decode(input);
         if (state.tradingDay == 0) {
             state.tradingDay = input.tradingDay();
             state.partition = input.partition();
-            state.maxOpenOrdersPerSession = input.maxOpenOrdersPerSession();
+            state.rules = rules;
             reports.setPartition(state.partition);
+        }
+    }
+
+    private void onPartitionRules(PartitionRulesInputDecoder input) {
+        int previousVersion = state.rules.version();
+        state.rules = PartitionRules.decode(input);
+        for (Session session : state.getSessions()) {
+            session.sweepDebt = 0;
+            session.sweepDebtTimestampNs = 0;
+        }
+        if (previousVersion == MarketRules.MIN_VERSION && state.rules.version() > previousVersion) {
+            upgradeState();
+        }
+    }
+
+    /** A snapshot of format 2 has no login history, so every replica starts that anew here. */
+    private void upgradeState() {
+        for (Session session : state.getSessions()) {
+            session.loginHistory.clear();
+            session.loginHistory.addLogin(session.loginNumber, 0);
+        }
+        List<Session> distinctSessions =
+                state.cancelingSessions.stream().distinct().toList();
+        state.cancelingSessions.clear();
+        state.cancelingSessions.addAll(distinctSessions);
+    }
+
+    private void onReferencePrice(ReferencePriceInputDecoder input) {
+        OrderBook book = state.findBook(input.symbol());
+        if (book != null) {
+            book.setReferencePrice(input.referencePrice());
+        }
+    }
+
+    private void onDelist(DelistInputDecoder input) {
+        OrderBook book = state.findBook(input.symbol());
+        if (book != null) {
+            book.isDelisted = Booleans.decode(input.delisted());
+            updateStatus(book);
         }
     }
 
@@ -158,8 +203,8 @@ final class MarketControl {
         }
         // A lost entry may have canceled or filled any open order, so none may remain for the next input to trade with.
         massCanceler.cancelOpenOrders(state.getSessions(), Reason.PARTITION_RECOVERED);
-        while (!state.unfinishedMassCancels.isEmpty()) {
-            massCanceler.continueOldestMassCancel();
+        while (!state.cancelingSessions.isEmpty()) {
+            massCanceler.continueNextMassCancel();
         }
     }
 

@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import java.util.ArrayDeque;
@@ -28,7 +29,6 @@ final class MarketState implements AutoCloseable {
     final PriceLevels levels = new PriceLevels(memory, orders, trie);
     final OrderIndex orderIndex = new OrderIndex(memory, orders);
     final List<OrderBook> books = new ArrayList<>();
-    final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
     final LongHashSet blockedMemberIds = new LongHashSet();
     final LongHashSet commandIds = new LongHashSet();
 
@@ -38,9 +38,15 @@ final class MarketState implements AutoCloseable {
     /** The sessions whose current login has cancel on disconnect. */
     final BitSet cancelOnDisconnectSessions = new BitSet();
 
+    /**
+     * The sessions that have unfinished mass cancels, in the order of their next steps. Without
+     * {@link PartitionRules#hasImmediateMassCancels}, a session is here once for each of them.
+     */
+    final Queue<Session> cancelingSessions = new ArrayDeque<>();
+
+    PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
     int tradingDay;
     int partition;
-    int maxOpenOrdersPerSession;
     long exchangeOrderCount;
     long matchCount;
     boolean isMarketClosed;
@@ -73,21 +79,25 @@ final class MarketState implements AutoCloseable {
         return isMarketHalted ? MarketStatus.HALTED : MarketStatus.OPEN;
     }
 
-    /** Call this after a change of the market's status, or of the halt or the collar of {@code book}. */
+    /** Call this after a change of the market's status, or of the halt, the collar or the listing of {@code book}. */
     void updateRestrictions(OrderBook book) {
-        book.status = book.isHalted && !isMarketClosed ? MarketStatus.HALTED : getMarketStatus();
+        if (isMarketClosed || book.isDelisted) {
+            book.status = MarketStatus.CLOSED;
+        } else {
+            book.status = book.isHalted ? MarketStatus.HALTED : getMarketStatus();
+        }
         restrictedBooks.set(book.getListingIndex(), book.status != MarketStatus.OPEN || book.collarBasisPoints != 0);
     }
 
     /** Call this after a change of the rules of {@code session}, or of its member's kill switch. */
     void updateRestrictions(Session session) {
-        SessionRules rules = session.rules;
-        if (rules != null) {
-            session.memberId = rules.memberId();
-            session.selfTradeFlags = rules.selfTradePrevention().value();
-            session.isRestricted = rules.maxOrderQuantity() != 0
-                    || rules.maxOrderNotional() != 0
-                    || blockedMemberIds.contains(rules.memberId());
+        SessionRules sessionRules = session.rules;
+        if (sessionRules != null) {
+            session.memberId = sessionRules.memberId();
+            session.selfTradeFlags = sessionRules.selfTradePrevention().value();
+            session.isRestricted = sessionRules.maxOrderQuantity() != 0
+                    || sessionRules.maxOrderNotional() != 0
+                    || blockedMemberIds.contains(sessionRules.memberId());
         }
     }
 
@@ -120,6 +130,37 @@ final class MarketState implements AutoCloseable {
     void setGracePeriodMs(Session session, int gracePeriodMs) {
         session.gracePeriodMs = gracePeriodMs;
         cancelOnDisconnectSessions.set(session.id, gracePeriodMs != CancelOnDisconnect.OFF);
+    }
+
+    void addUnfinishedMassCancel(MassCancel massCancel) {
+        Session session = getSession(massCancel.session);
+        session.massCancels.add(massCancel);
+        if (session.massCancels.size() == 1 || !rules.hasImmediateMassCancels()) {
+            cancelingSessions.add(session);
+        }
+    }
+
+    /** Returns whether a resting order may be covered by a mass cancel, and so must not trade. */
+    boolean hasCoveredOrders() {
+        return !cancelingSessions.isEmpty() && rules.hasImmediateMassCancels();
+    }
+
+    /** Returns the unfinished mass cancel that keeps {@code order} from trading, or null. */
+    @Nullable
+    MassCancel findCoveringMassCancel(long order) {
+        return hasCoveredOrders()
+                ? getSession(Order.getSession(order)).massCancels.findCovering(order)
+                : null;
+    }
+
+    /**
+     * Returns whether {@code session} may rest no further order. Its limit falls with the partition's free capacity, so
+     * the largest sessions are refused first and the total is never exceeded.
+     */
+    boolean isAtOpenOrderLimit(Session session) {
+        long freeCount = (long) rules.maxOpenOrders() - orderIndex.getOrderCount();
+        return session.openOrderCount
+                >= Math.min(rules.maxOpenOrdersPerSession(), freeCount * MarketRules.OPEN_ORDERS_PER_FREE_ORDER);
     }
 
     long getMemberId(long order) {

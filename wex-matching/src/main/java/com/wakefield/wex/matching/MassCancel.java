@@ -25,6 +25,10 @@ final class MassCancel {
 
     int endListingIndex;
 
+    boolean coversOrderId(long order) {
+        return Order.getFirstOrderId(order) <= maxFirstOrderId;
+    }
+
     void write(DataOutput output) throws IOException {
         output.writeInt(session);
         output.writeLong(requestId);
@@ -38,7 +42,7 @@ final class MassCancel {
         output.writeLong(maxFirstOrderId);
     }
 
-    static MassCancel read(DataInput input, boolean hasProtections) throws IOException {
+    static MassCancel read(DataInput input) throws IOException {
         MassCancel massCancel = new MassCancel();
         massCancel.session = input.readInt();
         massCancel.requestId = input.readLong();
@@ -48,8 +52,8 @@ final class MassCancel {
         massCancel.canceledCount = input.readInt();
         massCancel.nextListingIndex = input.readInt();
         massCancel.endListingIndex = input.readInt();
-        massCancel.reason = hasProtections ? Reason.get(input.readByte()) : Reason.MASS_CANCEL;
-        massCancel.maxFirstOrderId = hasProtections ? input.readLong() : massCancel.orderId - 1;
+        massCancel.reason = Reason.get(input.readByte());
+        massCancel.maxFirstOrderId = input.readLong();
         return massCancel;
     }
 }

@@ -4,7 +4,10 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.util.List;
 
-/** Runs mass cancels in steps of bounded size. */
+/**
+ * Removes the orders that mass cancels cover, in steps of bounded size. Until then, the {@link Matcher} keeps those
+ * orders from trading.
+ */
 final class MassCanceler {
     private final MarketState state;
     private final Matcher matcher;
@@ -25,16 +28,21 @@ final class MassCanceler {
         spare.requestId = request.requestId;
         spare.queuedUs = request.queuedUs;
         spare.orderId = request.orderId;
-        spare.maxFirstOrderId = request.orderId - 1;
+        spare.maxFirstOrderId = getMaxCoveredOrderId(session, request);
         spare.symbol = request.symbol;
         spare.canceledCount = 0;
         spare.nextListingIndex = request.isListed() ? request.listingIndex : 0;
         spare.endListingIndex = request.isListed() ? request.listingIndex + 1 : state.books.size();
         // The answer is the last report of a mass cancel, not the first.
         reports.beginAnswer(0, 0);
-        if (!runStep(spare)) {
-            state.unfinishedMassCancels.add(spare);
-            spare = new MassCancel();
+        if (runStep(spare)) {
+            return;
+        }
+        state.addUnfinishedMassCancel(spare);
+        spare = new MassCancel();
+        // This bounds the queue: it grows only while the orders of its oldest entry fall by a whole step.
+        if (session.massCancels.size() > 1 && state.rules.hasImmediateMassCancels()) {
+            continueOldestMassCancel(session);
         }
     }
 
@@ -54,17 +62,42 @@ final class MassCanceler {
             massCancel.maxFirstOrderId = session.highestOrderId;
             massCancel.endListingIndex = state.books.size();
             if (hasRunStep || !runStep(massCancel)) {
-                state.unfinishedMassCancels.add(massCancel);
+                state.addUnfinishedMassCancel(massCancel);
             }
             hasRunStep = true;
         }
     }
 
-    void continueOldestMassCancel() {
-        MassCancel oldest = state.unfinishedMassCancels.peek();
-        if (oldest != null && runStep(oldest)) {
-            state.unfinishedMassCancels.remove();
+    /** Runs one step for the next session in round-robin order, if any has an unfinished mass cancel. */
+    void continueNextMassCancel() {
+        Session session = state.cancelingSessions.peek();
+        if (session == null) {
+            return;
         }
+        boolean isFinished = continueOldestMassCancel(session);
+        boolean isRoundRobin = state.rules.hasImmediateMassCancels();
+        if (isFinished || isRoundRobin) {
+            state.cancelingSessions.remove();
+        }
+        if (isRoundRobin && session.massCancels.size() > 0) {
+            state.cancelingSessions.add(session);
+        }
+    }
+
+    private static long getMaxCoveredOrderId(Session session, Request request) {
+        long earlierLoginsMark = request.firstLoginNumber == 0
+                ? 0
+                : session.loginHistory.getMarkAtLogin(request.firstLoginNumber, session.highestOrderId);
+        return request.orderId > earlierLoginsMark ? request.orderId - 1 : earlierLoginsMark;
+    }
+
+    /** Returns whether this step finished the oldest mass cancel of {@code session}. */
+    private boolean continueOldestMassCancel(Session session) {
+        boolean isFinished = runStep(session.massCancels.getOldest());
+        if (isFinished) {
+            session.massCancels.removeOldest();
+        }
+        return isFinished;
     }
 
     /** Returns whether this step finished {@code massCancel}. */
@@ -73,15 +106,12 @@ final class MassCanceler {
         int stepEndCount = massCancel.canceledCount + MarketRules.MASS_CANCEL_STEP_SIZE;
         while (massCancel.nextListingIndex < massCancel.endListingIndex && session.openOrderCount > 0) {
             int handle = session.getOldestOrder(massCancel.nextListingIndex);
-            if (handle == RecordPool.NULL
-                    || Order.getFirstOrderId(state.orders.getAddress(handle)) > massCancel.maxFirstOrderId) {
+            if (handle == RecordPool.NULL || !massCancel.coversOrderId(state.orders.getAddress(handle))) {
                 massCancel.nextListingIndex++;
             } else if (massCancel.canceledCount == stepEndCount) {
                 return false;
             } else {
-                matcher.cancelRestingOrder(
-                        state.bookTable.getAddress(massCancel.nextListingIndex), handle, massCancel.reason);
-                massCancel.canceledCount++;
+                matcher.cancelCoveredOrder(handle, massCancel);
             }
         }
         reports.reportMassCanceled(session, massCancel);

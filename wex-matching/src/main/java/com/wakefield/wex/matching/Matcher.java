@@ -16,14 +16,18 @@ final class Matcher {
     private final ReportWriter reports;
     private final Protections protections;
     private final SweepPrefetcher sweepPrefetcher;
+    private final SweepMeter meter;
+    private final SweepPreview preview;
     private @Nullable BookListener bookListener;
 
-    Matcher(MarketState state, ReportWriter reports) {
+    Matcher(MarketState state, ReportWriter reports, SweepMeter meter) {
         this.state = state;
         this.orders = state.orders;
         this.reports = reports;
         sweepPrefetcher = new SweepPrefetcher(state);
-        protections = new Protections(state, sweepPrefetcher);
+        this.meter = meter;
+        preview = new SweepPreview(state, sweepPrefetcher, meter);
+        protections = new Protections(state, preview, meter);
     }
 
     void setBookListener(@Nullable BookListener bookListener) {
@@ -35,6 +39,9 @@ final class Matcher {
         Reason reason = checkEnter(session, request);
         if (reason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return;
+        }
+        if (!prepareSweep(session, request, Book.getOppositeSide(book, request.side), request.flags)) {
             return;
         }
 
@@ -71,8 +78,17 @@ final class Matcher {
         }
     }
 
+    /** Removes a resting order on behalf of {@code massCancel}, which covers it. */
+    void cancelCoveredOrder(int handle, MassCancel massCancel) {
+        cancelRestingOrder(
+                state.bookTable.getAddress(Order.getListingIndex(orders.getAddress(handle))),
+                handle,
+                massCancel.reason);
+        massCancel.canceledCount++;
+    }
+
     /** Cancels all shares of a resting order that no request names. */
-    void cancelRestingOrder(long book, int handle, Reason reason) {
+    private void cancelRestingOrder(long book, int handle, Reason reason) {
         long order = orders.getAddress(handle);
         cancelDownTo(
                 state.getSession(Order.getSession(order)), book, state.orderIndex.getBucket(order), handle, 0, reason);
@@ -98,9 +114,16 @@ final class Matcher {
             return;
         }
         long order = orders.getAddress(handle);
-        Reason reason = protections.checkOrder(session, request, Order.getSide(order), Order.getFlags(order));
+        if (removeIfCovered(request, handle)) {
+            reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
+            return;
+        }
+        Reason reason = protections.checkOrder(session, request, Order.getSide(order));
         if (reason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return;
+        }
+        if (!prepareSweep(session, request, Book.getOppositeSide(book, Order.getSide(order)), Order.getFlags(order))) {
             return;
         }
         long side = Book.getSide(book, Order.getSide(order));
@@ -130,10 +153,62 @@ final class Matcher {
         if (reason != Reason.NONE) {
             return reason;
         }
-        if (session.openOrderCount >= state.maxOpenOrdersPerSession && request.mayRest()) {
+        if (state.isAtOpenOrderLimit(session) && request.mayRest()) {
             return Reason.OPEN_ORDER_LIMIT;
         }
-        return protections.checkOrder(session, request, request.side, request.flags);
+        return protections.checkOrder(session, request, request.side);
+    }
+
+    /**
+     * Makes the checks that depend on the resting orders, and removes the covered orders that the enter or replace
+     * would reach, so that matching meets none. Returns false if it has refused the request instead.
+     */
+    private boolean prepareSweep(Session session, Request request, long oppositeSide, int flags) {
+        boolean isOverLimit = meter.isOverLimit(session);
+        if (!isOverLimit && !state.hasCoveredOrders() && !protections.needsPreview(session, flags)) {
+            return true;
+        }
+        int limitKey = protections.getLimitKey(request, oppositeSide);
+        if (BookSide.getBestKey(oppositeSide) > limitKey) {
+            return true;
+        }
+        if (isOverLimit) {
+            reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
+            return false;
+        }
+        return previewSweep(session, request, oppositeSide, flags, limitKey);
+    }
+
+    private boolean previewSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
+        int quantity = OrderFlags.isPostOnly(flags) ? 1 : request.quantity;
+        preview.simulateSweep(session, flags, quantity, oppositeSide, limitKey);
+        if (preview.coveredCount > state.rules.maxSweepOrders()) {
+            reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
+            return false;
+        }
+        Reason reason = protections.checkPreview(session, request, flags);
+        if (reason != Reason.NONE) {
+            reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return false;
+        }
+        int handle = state.levels.getFirstOrder(oppositeSide);
+        for (int remainingCount = preview.coveredCount; remainingCount > 0; ) {
+            int nextHandle = state.levels.findNextOrder(oppositeSide, orders.getAddress(handle), limitKey);
+            remainingCount -= removeIfCovered(request, handle) ? 1 : 0;
+            handle = nextHandle;
+        }
+        return true;
+    }
+
+    /** Returns whether a mass cancel covered the resting order. Its report precedes the answer to {@code request}. */
+    private boolean removeIfCovered(Request request, int handle) {
+        MassCancel massCancel = state.findCoveringMassCancel(orders.getAddress(handle));
+        if (massCancel != null) {
+            reports.beginAnswer(0, 0);
+            cancelCoveredOrder(handle, massCancel);
+            reports.beginAnswer(request.requestId, request.queuedUs);
+        }
+        return massCancel != null;
     }
 
     /** Trades an order that may not rest, and cancels its remainder. */
@@ -172,6 +247,7 @@ final class Matcher {
                         Order.getListingIndex(order),
                         previousExchangeOrderId,
                         Order.getExchangeOrderId(order),
+                        Side.get(Order.getSide(order)),
                         price,
                         Order.getOpenQuantity(order));
             }
@@ -205,6 +281,10 @@ final class Matcher {
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(incoming));
         int visitedCount = 0;
         while (BookSide.getBestKey(oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
+            if (visitedCount == state.rules.maxSweepOrders()) {
+                cancelIncomingOrder(session, book, incoming, price, Reason.SWEEP_LIMIT);
+                break;
+            }
             long level = state.levels.getBestLevel(oppositeSide);
             int restingHandle = OrderList.getFirst(level);
             sweepPrefetcher.prefetchOrders(
@@ -222,6 +302,7 @@ final class Matcher {
                 cancelIncomingOrder(session, book, incoming, price, Reason.SELF_TRADE);
             }
         }
+        meter.recordPass(visitedCount);
     }
 
     private void executeTrade(Session session, long book, long incoming, long oppositeSide, long level) {

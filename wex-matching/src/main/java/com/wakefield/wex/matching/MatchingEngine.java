@@ -4,11 +4,13 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Turns a partition's journal into reports, as docs/matching.md defines.
  *
  * <p>An engine belongs to one thread at a time, and its listeners must not pass it inputs. Orders and levels are in
- * native memory, which only {@link #close()} frees. If a listener throws, the input is half applied and the engine must
- * be discarded.
+ * native memory, which only {@link #close()} frees. After an exception, an input is half applied, so the engine refuses
+ * further inputs and snapshots.
  */
 public final class MatchingEngine implements InputHandler, AutoCloseable {
     static {
@@ -45,26 +47,29 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private final RequestQueue requests;
     private boolean isClosed;
 
+    /** Set while inputs are applied, and so for good after an exception. */
+    private boolean isApplying;
+
     public MatchingEngine(ReportListener listener) {
         reports = new ReportWriter(listener);
-        matcher = new Matcher(state, reports);
+        SweepMeter sweepMeter = new SweepMeter(state, reports);
+        matcher = new Matcher(state, reports, sweepMeter);
         MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
         control = new MarketControl(state, massCanceler, reports);
-        requests = new RequestQueue(state, matcher, massCanceler, reports);
+        requests = new RequestQueue(state, matcher, massCanceler, sweepMeter, reports);
     }
 
     /**
      * Applies one input and passes its reports to the listener.
      *
      * @throws ProtocolException if {@code input} is truncated or has an unknown type
-     * @throws IllegalStateException if the journal was written under another version of the rules
+     * @throws IllegalStateException if the journal was written under an unknown version of the rules
      */
     @Override
     public void onInput(long timestampNs, Frame input) {
-        checkOpen();
-        reports.setTimestampNs(timestampNs);
+        beginInputs(timestampNs);
         queueOrApplyInput(input);
-        requests.flush();
+        endInputs();
     }
 
     /**
@@ -75,8 +80,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
      *     been applied. Only a {@code LinkProgressInput} may be passed ahead of the orders before it.
      */
     public void onEntry(LogRecord entry, InputHandler controlInputListener) {
-        checkOpen();
-        reports.setTimestampNs(entry.getTimestampNs());
+        beginInputs(entry.getTimestampNs());
         // LogRecord.forEachInput has many callers, so the JIT compiler would not inline its handler.
         DirectBuffer buffer = entry.getBuffer();
         entryInput.setVersion(entry.getFormatVersion());
@@ -89,17 +93,22 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
             }
             offset = requests.addConsecutive(buffer, offset + entryInput.getLength(), endOffset);
         }
-        requests.flush();
+        endInputs();
     }
 
     /** Returns whether the primary has to journal a {@code ContinueInput}. */
     public boolean hasUnfinishedMassCancel() {
-        return !state.unfinishedMassCancels.isEmpty();
+        return !state.cancelingSessions.isEmpty();
     }
 
     /** Returns the trading day as YYYYMMDD, or 0 before the {@code StartDayInput}. */
     public int getTradingDay() {
         return state.tradingDay;
+    }
+
+    /** Returns the journaled version of the rules, and the limits. */
+    public PartitionRules getRules() {
+        return state.rules;
     }
 
     public int getPartition() {
@@ -133,6 +142,14 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     /** Returns the journaled rules of {@code session}, or null. */
     public @Nullable SessionRules findSessionRules(int session) {
         return getSessionOrDefault(session).rules;
+    }
+
+    /** Returns the sessions that have journaled rules, in ascending order. */
+    public List<Integer> getSessionsWithRules() {
+        return state.getSessions().stream()
+                .filter(session -> session.rules != null)
+                .map(session -> session.id)
+                .toList();
     }
 
     /** Returns the grace period of cancel on disconnect for the current login of {@code session}, or 0. */
@@ -191,6 +208,40 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return state.orderIndex.getOrderCount();
     }
 
+    /**
+     * Visits the resting orders among {@code maxCount} order records from {@code startIndex}, which is 0 at first. An
+     * order keeps its index while it rests, so inputs may be applied between the calls of one scan.
+     *
+     * @return the next {@code startIndex}, or -1 after the last record
+     */
+    public int scanOrders(int startIndex, int maxCount, OrderScanVisitor visitor) {
+        checkUsable();
+        int recordCount = state.orders.getHighestHandle();
+        int endIndex = (int) Math.min(recordCount, (long) startIndex + maxCount);
+        for (int index = startIndex; index < endIndex; index++) {
+            long order = state.orders.getAddress(index + 1);
+            if (Order.getOpenQuantity(order) > 0) {
+                visitor.onOrder(
+                        Order.getListingIndex(order),
+                        Order.getExchangeOrderId(order),
+                        Side.get(Order.getSide(order)),
+                        Order.getPrice(order),
+                        Order.getOpenQuantity(order));
+            }
+        }
+        return endIndex == recordCount ? -1 : endIndex;
+    }
+
+    /**
+     * Checks that the books, the sessions' lists and the order index agree. This reads every order, so it is for tests.
+     *
+     * @throws IllegalStateException with the first inconsistency
+     */
+    public void validateInvariants() {
+        checkUsable();
+        new InvariantValidator(state).validateState();
+    }
+
     /** Returns the size of the engine's native memory, which follows the peak number of resting orders. */
     public long getNativeMemoryBytes() {
         return state.memory.getAllocatedBytes();
@@ -203,13 +254,13 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
 
     /** Allocates and touches memory for {@code orderCount} resting orders, so that they cause no page faults later. */
     public void reserveCapacity(int orderCount) {
-        checkOpen();
+        checkUsable();
         state.reserveCapacity(orderCount);
     }
 
     /** Writes the whole state. Engines that have applied the same inputs write the same bytes. */
     public void writeSnapshot(DataOutput output) throws IOException {
-        checkOpen();
+        checkUsable();
         new SnapshotCodec(state).write(output);
     }
 
@@ -219,7 +270,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
      * @throws IOException if the snapshot is truncated, inconsistent or of another version; discard the engine then
      */
     public void readSnapshot(DataInput input) throws IOException {
-        checkOpen();
+        checkUsable();
         if (state.tradingDay != 0 || !books.isEmpty() || !state.getSessions().isEmpty()) {
             throw new IllegalStateException("readSnapshot requires an engine that has had no input");
         }
@@ -232,6 +283,17 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     public void close() {
         isClosed = true;
         state.close();
+    }
+
+    private void beginInputs(long timestampNs) {
+        checkUsable();
+        isApplying = true;
+        reports.setTimestampNs(timestampNs);
+    }
+
+    private void endInputs() {
+        requests.flush();
+        isApplying = false;
     }
 
     private void queueOrApplyInput(Frame input) {
@@ -248,9 +310,12 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return Objects.requireNonNullElse(state.findSession(session), UNKNOWN_SESSION);
     }
 
-    private void checkOpen() {
+    private void checkUsable() {
         if (isClosed) {
             throw new IllegalStateException("the matching engine is closed");
+        }
+        if (isApplying) {
+            throw new IllegalStateException("the matching engine has a half-applied input");
         }
     }
 }

@@ -17,9 +17,13 @@ public final class OrderBook {
     /** The symbol's own halt, which outlasts a halt or a close of the market. */
     boolean isHalted;
 
+    boolean isDelisted;
+
+    /** The trade count when the reference price was set. That price applies until the next trade. */
+    long referenceTradeCount;
+
     private final int listingIndex;
     private final long symbol;
-    private final int referencePrice;
 
     private final PriceLevels levels;
 
@@ -27,6 +31,7 @@ public final class OrderBook {
     private final long book;
 
     private boolean isDetached;
+    private int referencePrice;
     private int lastTradePrice;
     private int lastTradeQuantity;
     private long volume;
@@ -51,6 +56,16 @@ public final class OrderBook {
 
     public int getReferencePrice() {
         return referencePrice;
+    }
+
+    /** Returns the center of the collar: the last trade's price, or the reference price if that is more recent. */
+    public int getLastOrReferencePrice() {
+        return tradeCount == referenceTradeCount ? referencePrice : lastTradePrice;
+    }
+
+    /** Returns whether the symbol stays closed and refuses orders, whatever the status of the market. */
+    public boolean isDelisted() {
+        return isDelisted;
     }
 
     public MarketStatus getStatus() {
@@ -117,8 +132,9 @@ public final class OrderBook {
         return book;
     }
 
-    int getLastOrReferencePrice() {
-        return tradeCount == 0 ? referencePrice : lastTradePrice;
+    void setReferencePrice(int price) {
+        referencePrice = price;
+        referenceTradeCount = tradeCount;
     }
 
     void recordTrade(int price, int quantity) {

@@ -9,65 +9,87 @@ import java.util.Objects;
 
 /**
  * Checks valid enters and replaces against the trading status and the optional protections. Each check returns the
- * reason to refuse the request, or {@link Reason#NONE}, and changes nothing.
+ * reason to refuse the request, or {@link Reason#NONE}, and changes no order.
  */
 final class Protections {
     private static final int BASIS_POINTS_PER_UNIT = 10_000;
 
     private final MarketState state;
     private final LevelScanner levelScanner;
-    private final SweepPrefetcher sweepPrefetcher;
+    private final SweepPreview preview;
+    private final SweepMeter meter;
 
-    Protections(MarketState state, SweepPrefetcher sweepPrefetcher) {
+    Protections(MarketState state, SweepPreview preview, SweepMeter meter) {
         this.state = state;
-        this.sweepPrefetcher = sweepPrefetcher;
+        this.preview = preview;
+        this.meter = meter;
         levelScanner = new LevelScanner(state);
     }
 
-    /** Checks an enter, or a replace of an order that has {@code side} and {@code flags}. */
-    Reason checkOrder(Session session, Request request, short side, int flags) {
+    /** Checks an enter, or a replace of an order of {@code side}, in all that does not depend on the resting orders. */
+    Reason checkOrder(Session session, Request request, short side) {
         Reason reason = session.isRestricted ? checkMember(session, request) : Reason.NONE;
         if (reason == Reason.NONE && state.restrictedBooks.get(request.listingIndex)) {
             reason = checkSymbol(request, side);
         }
-        if (reason == Reason.NONE && OrderFlags.isPostOnly(flags)) {
-            long oppositeSide = Book.getOppositeSide(state.bookTable.getAddress(request.listingIndex), side);
-            return BookSide.isCrossedBy(oppositeSide, request.price) ? Reason.POST_ONLY : Reason.NONE;
-        }
         return reason;
     }
 
-    /** Returns the highest key of {@code oppositeSide} at which an enter may trade. A collar limits a market order. */
-    int getLimitKey(Request request, long oppositeSide) {
-        if (request.orderType == Request.MARKET && getBook(request).collarBasisPoints != 0) {
-            return BookSide.toKey(oppositeSide, getCollarPrice(getBook(request), request.side));
+    /** Returns whether {@link #checkPreview} can refuse an order with {@code flags}. */
+    boolean needsPreview(Session session, int flags) {
+        return OrderFlags.isPostOnly(flags) || getBookNotionalLimit(session) != 0;
+    }
+
+    /** Checks an enter or replace whose sweep has just been simulated. */
+    Reason checkPreview(Session session, Request request, int flags) {
+        if (OrderFlags.isPostOnly(flags) && preview.liveCount > 0) {
+            return Reason.POST_ONLY;
         }
-        return request.getLimitKey(oppositeSide);
+        long notional = preview.filledNotional + (long) (request.quantity - preview.filledQuantity) * request.price;
+        return exceedsLimit(notional, getBookNotionalLimit(session)) ? Reason.NOTIONAL_LIMIT : Reason.NONE;
+    }
+
+    /**
+     * Returns the highest key of {@code oppositeSide} at which an enter or replace may trade. A market order has price
+     * 0, and only a collar limits it.
+     */
+    int getLimitKey(Request request, long oppositeSide) {
+        if (request.price != 0) {
+            return BookSide.toKey(oppositeSide, request.price);
+        }
+        OrderBook book = getBook(request);
+        return book.collarBasisPoints == 0
+                ? PriceTrie.MAX_KEY
+                : BookSide.toKey(oppositeSide, getCollarPrice(book, request.side));
     }
 
     /** Checks whether a fill-or-kill order would fill completely at keys up to {@code limitKey}. */
     Reason checkFillOrKill(Session session, Request request, long oppositeSide, int limitKey) {
-        int lastKey = levelScanner.findFillKey(oppositeSide, request.getLimitKey(oppositeSide), request.quantity);
-        if (lastKey > limitKey) {
-            return lastKey == BookSide.NO_KEY ? Reason.UNFILLED_REMAINDER : Reason.PRICE_COLLAR;
+        int maxOrderCount = state.rules.maxSweepOrders();
+        int lastKey = levelScanner.findFillKey(
+                oppositeSide, request.getLimitKey(oppositeSide), request.quantity, maxOrderCount);
+        meter.recordPass(levelScanner.getScannedLevelCount());
+        boolean mayExceedSweepLimit = levelScanner.getScannedOrderCount() > maxOrderCount;
+        if (lastKey == BookSide.NO_KEY) {
+            return mayExceedSweepLimit ? Reason.SWEEP_LIMIT : Reason.UNFILLED_REMAINDER;
         }
-        int selfTradeFlags = session.resolveSelfTradeFlags(request.flags);
-        if (selfTradeFlags == OrderFlags.NONE) {
+        if (lastKey > limitKey) {
+            return Reason.PRICE_COLLAR;
+        }
+        if (!mayExceedSweepLimit && session.resolveSelfTradeFlags(request.flags) == OrderFlags.NONE) {
             return Reason.NONE;
         }
-        int missingQuantity = request.quantity;
-        int handle = state.levels.getFirstOrder(oppositeSide);
-        for (int visitedCount = 0; handle != RecordPool.NULL && missingQuantity > 0; visitedCount++) {
-            sweepPrefetcher.prefetchOrders(oppositeSide, handle, visitedCount, missingQuantity);
-            long order = state.orders.getAddress(handle);
-            if (state.getMemberId(order) != session.memberId) {
-                missingQuantity -= Order.getOpenQuantity(order);
-            } else if ((selfTradeFlags & OrderFlags.CANCEL_NEWEST) != 0) {
-                break;
-            }
-            handle = state.levels.findNextOrder(oppositeSide, order, limitKey);
+        preview.simulateSweep(session, request.flags, request.quantity, oppositeSide, limitKey);
+        if (preview.filledQuantity == request.quantity) {
+            return Reason.NONE;
         }
-        return missingQuantity > 0 ? Reason.SELF_TRADE : Reason.NONE;
+        return preview.exceedsSweepLimit ? Reason.SWEEP_LIMIT : Reason.SELF_TRADE;
+    }
+
+    private long getBookNotionalLimit(Session session) {
+        return session.isRestricted && state.rules.hasBookNotional()
+                ? Objects.requireNonNull(session.rules).maxOrderNotional()
+                : 0;
     }
 
     private Reason checkMember(Session session, Request request) {
@@ -84,6 +106,9 @@ final class Protections {
 
     private Reason checkSymbol(Request request, short side) {
         OrderBook book = getBook(request);
+        if (book.isDelisted) {
+            return Reason.UNKNOWN_SYMBOL;
+        }
         if (book.status != MarketStatus.OPEN) {
             return book.status == MarketStatus.CLOSED ? Reason.MARKET_CLOSED : Reason.HALTED;
         }

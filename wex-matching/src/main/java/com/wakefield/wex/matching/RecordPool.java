@@ -38,6 +38,11 @@ class RecordPool extends PagedArray {
         firstFreeHandle = handle;
     }
 
+    /** Returns the highest handle that has ever been allocated, or {@link #NULL}. */
+    final int getHighestHandle() {
+        return highestHandle;
+    }
+
     private int allocateUnused() {
         if (highestHandle == MAX_RECORD_COUNT) {
             throw new IllegalStateException("a partition holds at most " + MAX_RECORD_COUNT + " resting orders");

@@ -30,6 +30,9 @@ final class Request {
     int loginNumber;
     int queuedUs;
     boolean isKnownDuplicate;
+    boolean isExpired;
+    long highestSentOrderId;
+    int firstLoginNumber;
     long requestId;
     long orderId;
     long firstOrderId;
@@ -82,6 +85,10 @@ final class Request {
         queuedUs = UnsafeApi.getChar(array, block + OrderInputDecoder.queuedUsEncodingOffset());
         isKnownDuplicate = UnsafeApi.getByte(array, block + OrderInputDecoder.knownDuplicateEncodingOffset())
                 == BooleanType.TRUE.value();
+        isExpired =
+                UnsafeApi.getByte(array, block + OrderInputDecoder.expiredEncodingOffset()) == BooleanType.TRUE.value();
+        highestSentOrderId = UnsafeApi.getLong(array, block + OrderInputDecoder.highestSentOrderIdEncodingOffset());
+        firstLoginNumber = UnsafeApi.getInt(array, block + OrderInputDecoder.firstLoginNumberEncodingOffset());
 
         long request = block + OrderInputDecoder.requestEncodingOffset();
         requestId = UnsafeApi.getLong(array, request + RequestDecoder.requestIdEncodingOffset());

@@ -27,14 +27,21 @@ final class RequestQueue {
     private final MarketState state;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
+    private final SweepMeter sweepMeter;
     private final ReportWriter reports;
     private final RequestPrefetcher prefetcher;
     private int requestCount;
 
-    RequestQueue(MarketState state, Matcher matcher, MassCanceler massCanceler, ReportWriter reports) {
+    RequestQueue(
+            MarketState state,
+            Matcher matcher,
+            MassCanceler massCanceler,
+            SweepMeter sweepMeter,
+            ReportWriter reports) {
         this.state = state;
         this.matcher = matcher;
         this.massCanceler = massCanceler;
+        this.sweepMeter = sweepMeter;
         this.reports = reports;
         prefetcher = new RequestPrefetcher(state);
         Arrays.setAll(requests, index -> new Request());
@@ -96,16 +103,53 @@ final class RequestQueue {
             return;
         }
         reports.beginAnswer(request.requestId, request.queuedUs);
-        if (!useOrderId(session, request)) {
+        if (request.action == Request.CANCEL) {
+            applyCancel(session, request);
+        } else if (request.action == Request.MASS_CANCEL) {
+            applyMassCancel(session, request);
+        } else {
+            applyOrder(session, request);
+        }
+    }
+
+    private void applyCancel(Session session, Request request) {
+        boolean isDuplicate = request.orderId != 0 && request.orderId <= session.highestOrderId;
+        session.raiseMark(request.highestSentOrderId);
+        if (isDuplicate) {
+            reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
+        } else if (!request.isListed()) {
+            reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        } else {
+            matcher.cancelOrder(session, request);
+        }
+    }
+
+    private void applyMassCancel(Session session, Request request) {
+        // With its first login number, a mass cancel covers the same orders whenever it arrives.
+        boolean isDuplicate = request.firstLoginNumber == 0 && !hasNewOrderId(session, request);
+        session.raiseMark(request.highestSentOrderId);
+        if (isDuplicate) {
             reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
             return;
         }
-        if (request.action == Request.MASS_CANCEL && (request.isListed() || request.symbol == Symbols.ALL)) {
+        session.raiseMark(request.orderId);
+        if (request.isListed() || request.symbol == Symbols.ALL) {
             massCanceler.startMassCancel(session, request);
+        } else {
+            reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        }
+    }
+
+    private void applyOrder(Session session, Request request) {
+        if (!hasNewOrderId(session, request)) {
+            reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
+            return;
+        }
+        session.highestOrderId = request.orderId;
+        if (request.isExpired) {
+            reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
         } else if (!request.isListed()) {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
-        } else if (request.action == Request.CANCEL) {
-            matcher.cancelOrder(session, request);
         } else if (request.action == Request.ENTER) {
             matcher.enterOrder(session, request);
         } else if (request.action == Request.REPLACE) {
@@ -113,17 +157,10 @@ final class RequestQueue {
         } else {
             throw new ProtocolException("undefined action " + request.action);
         }
+        sweepMeter.chargeSession(session);
     }
 
-    /** Returns false if the request is a duplicate. Otherwise raises the session's mark, unless it is a cancel. */
-    private static boolean useOrderId(Session session, Request request) {
-        if (request.action == Request.CANCEL) {
-            return request.orderId == 0 || request.orderId > session.highestOrderId;
-        }
-        if (request.orderId <= session.highestOrderId || request.isKnownDuplicate) {
-            return false;
-        }
-        session.highestOrderId = request.orderId;
-        return true;
+    private static boolean hasNewOrderId(Session session, Request request) {
+        return request.orderId > session.highestOrderId && !request.isKnownDuplicate;
     }
 }

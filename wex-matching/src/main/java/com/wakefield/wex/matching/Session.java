@@ -33,6 +33,14 @@ final class Session {
     /** For the sequence number of each recovery notice, that of the report before it. Those in between are unused. */
     final NavigableMap<Long, Long> survivingSequencesByNotice = new TreeMap<>();
 
+    final LoginHistory loginHistory = new LoginHistory();
+    final MassCancelQueue massCancels = new MassCancelQueue();
+
+    /** The {@link SweepMeter}'s count as of {@link #sweepDebtTimestampNs}. */
+    long sweepDebt;
+
+    long sweepDebtTimestampNs;
+
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;
 
@@ -45,6 +53,10 @@ final class Session {
 
     boolean isCurrentLogin(int number) {
         return number == loginNumber && number != 0;
+    }
+
+    void raiseMark(long orderId) {
+        highestOrderId = Math.max(highestOrderId, orderId);
     }
 
     long skipUnusedSequences(long reportSequence) {

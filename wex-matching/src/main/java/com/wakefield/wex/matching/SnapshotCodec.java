@@ -3,13 +3,21 @@ package com.wakefield.wex.matching;
 import static com.wakefield.wex.matching.RecordPool.NULL;
 
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Writes and reads a {@link MarketState}. The bytes depend only on the journal, never on handles or hash seeds.
@@ -18,10 +26,10 @@ import java.util.List;
  * reference in its book's queue. Both lists are then restored by appending. The caller checksums the bytes.
  */
 final class SnapshotCodec {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
-    /** This format lacks the order flags, the sessions' and symbols' rules, and the trading status. */
-    private static final int FORMAT_VERSION_WITHOUT_PROTECTIONS = 1;
+    /** This format ends before the section of {@link #writeFormat3Fields}. */
+    private static final int MIN_FORMAT_VERSION = 2;
 
     private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
 
@@ -32,7 +40,6 @@ final class SnapshotCodec {
     private static final int UNQUEUED_PRICE = 0;
 
     private final MarketState state;
-    private boolean hasProtections;
 
     SnapshotCodec(MarketState state) {
         this.state = state;
@@ -40,10 +47,10 @@ final class SnapshotCodec {
 
     void write(DataOutput output) throws IOException {
         output.writeInt(FORMAT_VERSION);
-        output.writeInt(MarketRules.VERSION);
+        output.writeInt(state.rules.version());
         output.writeInt(state.tradingDay);
         output.writeInt(state.partition);
-        output.writeInt(state.maxOpenOrdersPerSession);
+        output.writeInt(state.rules.maxOpenOrdersPerSession());
         output.writeLong(state.exchangeOrderCount);
         output.writeLong(state.matchCount);
         output.writeInt(state.books.size());
@@ -58,23 +65,22 @@ final class SnapshotCodec {
             writeSession(output, session);
         }
         writeQueues(output);
-        output.writeInt(state.unfinishedMassCancels.size());
-        for (MassCancel massCancel : state.unfinishedMassCancels) {
+        List<MassCancel> massCancels = listMassCancels();
+        output.writeInt(massCancels.size());
+        for (MassCancel massCancel : massCancels) {
             massCancel.write(output);
         }
-        ProtectionsCodec.write(state, output);
+        writeRestrictions(output);
+        writeFormat3Fields(output);
     }
 
     void read(DataInput input) throws IOException {
-        int formatVersion = input.readInt();
-        hasProtections = formatVersion != FORMAT_VERSION_WITHOUT_PROTECTIONS;
-        if (hasProtections) {
-            checkVersion("format", formatVersion, FORMAT_VERSION);
-        }
-        checkVersion("rules", input.readInt(), MarketRules.VERSION);
+        int formatVersion = readVersion(input, "format", MIN_FORMAT_VERSION, FORMAT_VERSION);
+        int rulesVersion = readVersion(input, "rules", MarketRules.MIN_VERSION, MarketRules.VERSION);
         state.tradingDay = input.readInt();
         state.partition = input.readInt();
-        state.maxOpenOrdersPerSession = input.readInt();
+        state.rules =
+                new PartitionRules(rulesVersion, input.readInt(), PartitionRules.UNLIMITED, PartitionRules.UNLIMITED);
         state.exchangeOrderCount = input.readLong();
         state.matchCount = input.readLong();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
@@ -85,10 +91,11 @@ final class SnapshotCodec {
         }
         readQueues(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            state.unfinishedMassCancels.add(MassCancel.read(input, hasProtections));
+            state.addUnfinishedMassCancel(MassCancel.read(input));
         }
-        if (hasProtections) {
-            ProtectionsCodec.read(state, input);
+        readRestrictions(input);
+        if (formatVersion > MIN_FORMAT_VERSION) {
+            readFormat3Fields(input);
         }
     }
 
@@ -140,7 +147,7 @@ final class SnapshotCodec {
         long order = state.orders.getAddress(handle);
         long firstOrderId = input.readLong();
         short side = input.readByte();
-        int flags = hasProtections ? input.readByte() : OrderFlags.NONE;
+        int flags = input.readByte();
         Order.initialize(order, session.id, firstOrderId, listingIndex, side, flags);
         Order.setOrderId(order, input.readLong());
         Order.setExchangeOrderId(order, input.readLong());
@@ -192,9 +199,125 @@ final class SnapshotCodec {
         return price;
     }
 
-    private static void checkVersion(String name, int actual, int expected) throws IOException {
-        if (actual != expected) {
-            throw new IOException("snapshot has " + name + " version " + actual + ", expected " + expected);
+    /** Lists the unfinished mass cancels in an order in which adding them restores every queue. */
+    private List<MassCancel> listMassCancels() {
+        List<MassCancel> massCancels = new ArrayList<>();
+        Map<Session, Iterator<MassCancel>> iterators = new LinkedHashMap<>();
+        for (Session session : state.cancelingSessions) {
+            massCancels.add(iterators
+                    .computeIfAbsent(session, unused -> session.massCancels.iterator())
+                    .next());
         }
+        iterators.values().forEach(iterator -> iterator.forEachRemaining(massCancels::add));
+        return massCancels;
+    }
+
+    private void writeRestrictions(DataOutput output) throws IOException {
+        output.writeBoolean(state.isMarketClosed);
+        output.writeBoolean(state.isMarketHalted);
+        writeIds(output, state.blockedMemberIds);
+        writeIds(output, state.commandIds);
+        for (OrderBook book : state.books) {
+            output.writeBoolean(book.isHalted);
+            output.writeShort(book.collarBasisPoints);
+        }
+        for (Session session : state.getSessions()) {
+            output.writeInt(session.gracePeriodMs);
+            writeNotices(output, session);
+            SessionRules rules = session.rules;
+            output.writeBoolean(rules != null);
+            if (rules != null) {
+                output.writeLong(rules.memberId());
+                output.writeInt(rules.maxOrderQuantity());
+                output.writeLong(rules.maxOrderNotional());
+                output.writeByte(rules.selfTradePrevention().value());
+            }
+        }
+    }
+
+    private void readRestrictions(DataInput input) throws IOException {
+        state.isMarketClosed = input.readBoolean();
+        state.isMarketHalted = input.readBoolean();
+        readIds(input, state.blockedMemberIds);
+        readIds(input, state.commandIds);
+        for (OrderBook book : state.books) {
+            book.isHalted = input.readBoolean();
+            book.collarBasisPoints = input.readUnsignedShort();
+            state.updateRestrictions(book);
+        }
+        for (Session session : state.getSessions()) {
+            state.setGracePeriodMs(session, input.readInt());
+            readNotices(input, session);
+            if (input.readBoolean()) {
+                session.rules = new SessionRules(
+                        input.readLong(), input.readInt(), input.readLong(), SelfTradePrevention.get(input.readByte()));
+            }
+            state.updateRestrictions(session);
+        }
+    }
+
+    private static void writeNotices(DataOutput output, Session session) throws IOException {
+        output.writeShort(session.survivingSequencesByNotice.size());
+        for (Map.Entry<Long, Long> notice : session.survivingSequencesByNotice.entrySet()) {
+            output.writeLong(notice.getKey());
+            output.writeLong(notice.getValue());
+        }
+    }
+
+    private static void readNotices(DataInput input, Session session) throws IOException {
+        for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
+            session.survivingSequencesByNotice.put(input.readLong(), input.readLong());
+        }
+    }
+
+    private static void writeIds(DataOutput output, LongHashSet ids) throws IOException {
+        output.writeInt(ids.size());
+        for (long id : new TreeSet<>(ids)) {
+            output.writeLong(id);
+        }
+    }
+
+    private static void readIds(DataInput input, LongHashSet ids) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            ids.add(input.readLong());
+        }
+    }
+
+    private void writeFormat3Fields(DataOutput output) throws IOException {
+        output.writeInt(state.rules.maxOpenOrders());
+        output.writeInt(state.rules.maxSweepOrders());
+        for (OrderBook book : state.books) {
+            output.writeBoolean(book.isDelisted);
+            output.writeLong(book.referenceTradeCount);
+        }
+        for (Session session : state.getSessions()) {
+            output.writeLong(session.sweepDebt);
+            output.writeLong(session.sweepDebtTimestampNs);
+            session.loginHistory.write(output);
+        }
+    }
+
+    private void readFormat3Fields(DataInput input) throws IOException {
+        state.rules = new PartitionRules(
+                state.rules.version(), state.rules.maxOpenOrdersPerSession(), input.readInt(), input.readInt());
+        for (OrderBook book : state.books) {
+            book.isDelisted = input.readBoolean();
+            book.referenceTradeCount = input.readLong();
+            state.updateRestrictions(book);
+        }
+        for (Session session : state.getSessions()) {
+            session.sweepDebt = input.readLong();
+            session.sweepDebtTimestampNs = input.readLong();
+            session.loginHistory.read(input);
+        }
+    }
+
+    private static int readVersion(DataInput input, String name, int minVersion, int maxVersion) throws IOException {
+        int version = input.readInt();
+        if (version < minVersion || version > maxVersion) {
+            throw new IOException(
+                    "snapshot has " + name + " version " + version + ", expected " + minVersion + " to " + maxVersion);
+        }
+        return version;
     }
 }

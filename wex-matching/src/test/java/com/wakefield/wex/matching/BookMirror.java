@@ -53,8 +53,10 @@ final class BookMirror implements BookListener {
     }
 
     @Override
-    public void onOrderReplaced(int listingIndex, long previousId, long exchangeOrderId, int price, int quantity) {
-        onOrderAdded(listingIndex, exchangeOrderId, orders.remove(previousId).side(), price, quantity);
+    public void onOrderReplaced(
+            int listingIndex, long previousId, long exchangeOrderId, Side side, int price, int quantity) {
+        assertThat(orders.remove(previousId).side()).isEqualTo(side);
+        onOrderAdded(listingIndex, exchangeOrderId, side, price, quantity);
     }
 
     private record MirroredOrder(int listingIndex, Side side, int price, int quantity) {}

@@ -1,9 +1,12 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
@@ -95,6 +98,20 @@ abstract class EngineFixture {
         return collectReports(() -> inputs.sendRequest(session, action, symbol, fields));
     }
 
+    /** Sends {@code action} in ACME for the buyer's current login, after {@code fields} has set the rest. */
+    List<String> sendBuyerInput(Action action, Consumer<OrderInputEncoder> fields) {
+        return collectReports(() -> inputs.send(new OrderInputEncoder(), input -> {
+            input.session(BUYER).loginNumber(engine.getLoginNumber(BUYER));
+            input.request().action(action).symbol(ACME);
+            fields.accept(input);
+        }));
+    }
+
+    void setLimits(int maxOpenOrders, int maxSweepOrders) {
+        sendInput(ControlInputs.encodePartitionRules(
+                new PartitionRules(MarketRules.VERSION, MAX_OPEN_ORDERS, maxOpenOrders, maxSweepOrders)));
+    }
+
     List<String> sendInput(DirectBuffer input) {
         return collectReports(() -> inputs.send(input));
     }
@@ -159,7 +176,8 @@ abstract class EngineFixture {
         }
 
         @Override
-        public void onOrderReplaced(int listingIndex, long previousId, long exchangeOrderId, int price, int quantity) {
+        public void onOrderReplaced(
+                int listingIndex, long previousId, long exchangeOrderId, Side side, int price, int quantity) {
             bookChanges.add(
                     "replaced " + previousId + " with " + exchangeOrderId + " " + describeTerms(quantity, price));
         }

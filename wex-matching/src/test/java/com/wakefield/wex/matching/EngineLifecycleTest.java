@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,39 @@ class EngineLifecycleTest extends EngineFixture {
     @Test
     void shouldRefuseAnUnknownInputType() {
         assertThatThrownBy(() -> inputs.send(new ReportEncoder(), report -> {})).isInstanceOf(ProtocolException.class);
+    }
+
+    @Test
+    void shouldRefuseInputsAndSnapshotsAfterAnException() {
+        assertThatThrownBy(() -> sendRequest(BUYER, Action.NULL_VAL, ACME, request -> request.orderId(1)))
+                .isInstanceOf(ProtocolException.class);
+
+        assertThatThrownBy(() -> enterBuy(2, 100, "10.00")).hasMessageContaining("half-applied");
+        assertThatThrownBy(() -> Snapshots.write(engine)).hasMessageContaining("half-applied");
+    }
+
+    @Test
+    void shouldReportAnInconsistentBook() {
+        enterBuy(1, 100, "10.00");
+        engine.validateInvariants();
+
+        long bids = Book.getSide(engine.findBook(ACME).getAddress(), Request.BUY);
+        BookSide.setBestKey(bids, BookSide.NO_KEY);
+
+        assertThatThrownBy(engine::validateInvariants).hasMessageStartingWith("a side's best key is");
+    }
+
+    @Test
+    void shouldScanEachOrderThatRestsThroughoutTheScan() {
+        IntStream.rangeClosed(1, 5).forEach(orderId -> enterBuy(orderId, orderId, "10.00"));
+        List<Integer> quantities = new ArrayList<>();
+        OrderScanVisitor visitor = (listingIndex, id, side, price, quantity) -> quantities.add(quantity);
+
+        int nextIndex = engine.scanOrders(0, 2, visitor);
+        cancelBuy(4, 0);
+
+        assertThat(engine.scanOrders(nextIndex, 10, visitor)).isEqualTo(-1);
+        assertThat(quantities).containsExactly(1, 2, 3, 5);
     }
 
     @Test

@@ -2,7 +2,12 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.checker.reference.ReferenceExchange;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.PartitionRules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -10,58 +15,89 @@ import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The resources and the checksum come from the matcher of commit 819c5ca, which had no protections. */
+/**
+ * The resources and the checksum come from the matcher of commit d91f78b. Its journal has trades with the orders of
+ * unfinished mass cancels and sells that only the book values above their notional limit, and then random inputs.
+ */
 class FormatCompatibilityTest {
-    private static final int INPUT_COUNT_AT_SNAPSHOT = 835;
-    private static final long REPORTS_CRC = 471_700_306L;
+    private static final int INPUT_COUNT_AT_SNAPSHOT = 2_213;
+    private static final long REPORTS_CRC = 2_787_744_684L;
+
+    private final List<ReportCopy> reports = new ArrayList<>();
+
+    @AutoClose
+    private final MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(reports));
 
     @Test
-    void shouldReplayAnEarlierJournalToTheSameReports() throws IOException {
-        CRC32 crc = new CRC32();
-        replayJournal().forEach(report -> crc.update(report.frame()));
+    void shouldReplayAJournalOfRulesVersion1ToTheSameReports() throws IOException {
+        applyInputs(engine, 0, Integer.MAX_VALUE);
 
+        CRC32 crc = new CRC32();
+        reports.forEach(report -> crc.update(report.frame()));
         assertThat(crc.getValue()).isEqualTo(REPORTS_CRC);
     }
 
     @Test
-    void shouldContinueFromAnEarlierSnapshotInTheMiddleOfAMassCancel() throws IOException {
-        List<ReportCopy> reports = new ArrayList<>();
-        try (MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(reports))) {
-            Snapshots.read(engine, readResource("snapshot.gz"));
-            assertThat(engine.hasUnfinishedMassCancel()).isTrue();
-            applyInputs(engine, INPUT_COUNT_AT_SNAPSHOT);
-            assertThat(engine.hasUnfinishedMassCancel()).isFalse();
-        }
+    void shouldContinueFromASnapshotOfFormat2InTheMiddleOfMassCancels() throws IOException {
+        Snapshots.read(engine, readResource("snapshot.gz"));
+        assertThat(engine.hasUnfinishedMassCancel()).isTrue();
 
-        assertThat(replayJournal()).endsWith(reports.toArray(ReportCopy[]::new));
+        applyInputs(engine, INPUT_COUNT_AT_SNAPSHOT, Integer.MAX_VALUE);
+
+        List<ReportCopy> expectedReports = new ArrayList<>();
+        applyInputs(new ReferenceExchange(ReportCopy.createRecorder(expectedReports)), 0, Integer.MAX_VALUE);
+        assertThat(expectedReports).endsWith(reports.toArray(ReportCopy[]::new));
     }
 
-    private static List<ReportCopy> replayJournal() throws IOException {
-        List<ReportCopy> reports = new ArrayList<>();
-        try (MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(reports))) {
-            applyInputs(engine, 0);
+    @Test
+    void shouldReachOneStateFromTheSnapshotAndFromTheJournalWhenTheRulesAreUpgraded() throws IOException {
+        Snapshots.read(engine, readResource("snapshot.gz"));
+        upgradeRules(engine);
+
+        try (MatchingEngine replayed = new MatchingEngine(report -> {})) {
+            applyInputs(replayed, 0, INPUT_COUNT_AT_SNAPSHOT);
+            upgradeRules(replayed);
+            assertThat(Snapshots.write(engine)).isEqualTo(Snapshots.write(replayed));
         }
-        return reports;
+    }
+
+    @Test
+    void shouldStopTradingWithTheOrdersOfUnfinishedMassCancelsAtTheUpgrade() throws IOException {
+        Snapshots.read(engine, readResource("snapshot.gz"));
+        upgradeRules(engine);
+
+        applyInputs(engine, INPUT_COUNT_AT_SNAPSHOT, INPUT_COUNT_AT_SNAPSHOT + 1);
+
+        engine.validateInvariants();
+        assertThat(engine.getBooks().get(0).getTradeCount()).isZero();
+        assertThat(engine.getRestingOrderCount()).isEqualTo(1);
+    }
+
+    private static void upgradeRules(MatchingEngine target) {
+        new InputWriter(target)
+                .send(ControlInputs.encodePartitionRules(
+                        new PartitionRules(MarketRules.VERSION, 100_000, 200_000, 25_000)));
     }
 
     /** The timestamp of an input is its number, from 1. */
-    private static void applyInputs(MatchingEngine engine, int skippedCount) throws IOException {
+    private static void applyInputs(InputHandler handler, int skippedCount, int lastInputNumber) throws IOException {
         UnsafeBuffer inputs = new UnsafeBuffer(readResource("inputs.gz"));
-        Frame input = new Frame();
+        Frame input = new Frame().setVersion(1);
         int inputNumber = 0;
-        for (int offset = 0; offset < inputs.capacity(); offset += input.getLength()) {
+        for (int offset = 0; offset < inputs.capacity() && inputNumber < lastInputNumber; offset += input.getLength()) {
             input.wrap(inputs, offset);
             if (++inputNumber > skippedCount) {
-                engine.onInput(inputNumber, input);
+                handler.onInput(inputNumber, input);
             }
         }
     }
 
     private static byte[] readResource(String name) throws IOException {
         try (InputStream input =
-                new GZIPInputStream(FormatCompatibilityTest.class.getResourceAsStream("/format-1/" + name))) {
+                new GZIPInputStream(FormatCompatibilityTest.class.getResourceAsStream("/rules-1/" + name))) {
             return input.readAllBytes();
         }
     }

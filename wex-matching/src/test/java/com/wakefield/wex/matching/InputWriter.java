@@ -1,11 +1,11 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
@@ -22,6 +22,7 @@ final class InputWriter {
 
     private final InputHandler handler;
     private long inputCount;
+    private long clockOffsetNs;
 
     InputWriter(InputHandler handler) {
         this.handler = handler;
@@ -37,7 +38,7 @@ final class InputWriter {
     }
 
     void listSymbol(long symbol) {
-        send(new ListSymbolInputEncoder(), input -> input.symbol(symbol).referencePrice(Prices.parse("10")));
+        send(ControlInputs.encodeSymbolRules(symbol, Prices.parse("10"), 0));
     }
 
     void logIn(int session, int loginNumber) {
@@ -62,6 +63,11 @@ final class InputWriter {
                         .symbol(symbol)));
     }
 
+    /** Adds {@code durationNs}, which may be negative, to the timestamps of later inputs. */
+    void advanceClock(long durationNs) {
+        clockOffsetNs += durationNs;
+    }
+
     <T extends MessageEncoderFlyweight> void send(T encoder, Consumer<T> fields) {
         UnsafeBuffer buffer = Frame.allocate(encoder);
         fields.accept(encoder);
@@ -69,6 +75,6 @@ final class InputWriter {
     }
 
     void send(DirectBuffer frame) {
-        handler.onInput(++inputCount, new Frame().wrap(frame, 0));
+        handler.onInput(++inputCount + clockOffsetNs, new Frame().wrap(frame, 0));
     }
 }

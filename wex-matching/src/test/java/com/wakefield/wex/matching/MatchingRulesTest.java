@@ -222,20 +222,6 @@ class MatchingRulesTest extends EngineFixture {
     }
 
     @Test
-    void shouldTradeBetweenMassCancelStepsAndKeepLaterOrders() {
-        IntStream.rangeClosed(1, 258).forEach(orderId -> enterBuy(orderId, 100, "10.00"));
-
-        assertThat(massCancelBuys(300, ACME)).hasSize(256);
-        assertThat(engine.hasUnfinishedMassCancel()).isTrue();
-        enterBuy(301, 100, "10.00");
-        assertThat(enterSell(302, 100, "10.00")).contains("FILLED #257 100@10.00 leaves=0");
-        assertThat(continueMassCancel())
-                .containsExactly("CANCELED #258 100@10.00 leaves=0 MASS_CANCEL", "MASS_CANCELED #300 count=257");
-        assertThat(continueMassCancel()).isEmpty();
-        assertThat(getLevels(Side.BUY)).containsExactly("100@10.00 orders=1");
-    }
-
-    @Test
     void shouldFinishAMassCancelOfExactlyOneStepAtOnce() {
         IntStream.rangeClosed(1, 256).forEach(orderId -> enterBuy(orderId, 100, "10.00"));
 

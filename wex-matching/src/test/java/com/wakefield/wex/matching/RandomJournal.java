@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
@@ -52,6 +53,7 @@ final class RandomJournal {
     private final int invalidFieldInterval;
     private final int massCancelInterval;
     private final int crossingInterval;
+    private final int maxOpenOrdersPerSession;
     private final long orderIdStride;
     private final boolean hasProtections;
     private final Map<Integer, Integer> loginNumbers = new HashMap<>();
@@ -69,8 +71,11 @@ final class RandomJournal {
         invalidFieldInterval = chooseValue(15, 500);
         massCancelInterval = chooseValue(50, 1_500);
         crossingInterval = chooseValue(2, 30);
-        orderIdStride = 1L << chooseValue(0, 4, 32, 48);
-        inputs.startDay(MarketRules.VERSION, chooseValue(LOW_OPEN_ORDER_LIMIT, 1_000_000, 1_000_000));
+        orderIdStride = 1L << chooseValue(0, 4, 32, 46);
+        maxOpenOrdersPerSession = chooseValue(LOW_OPEN_ORDER_LIMIT, 1_000_000, 1_000_000);
+        inputs.startDay(
+                chooseValue(MarketRules.MIN_VERSION, MarketRules.VERSION, MarketRules.VERSION),
+                maxOpenOrdersPerSession);
         inputs.listSymbol(chooseSymbol());
         logIn();
     }
@@ -93,6 +98,12 @@ final class RandomJournal {
     void writeInput() {
         if (hasProtections && occursOnceIn(40)) {
             inputs.send(drawControlInput());
+        } else if (occursOnceIn(2_000)) {
+            inputs.send(ControlInputs.encodePartitionRules(drawPartitionRules()));
+        } else if (occursOnceIn(5_000)) {
+            writeLargeMassCancels();
+        } else if (occursOnceIn(10)) {
+            inputs.advanceClock(chooseValue(-50_000_000, 1_000_000, 30_000_000, Integer.MAX_VALUE));
         } else if (occursOnceIn(100)) {
             logIn();
         } else if (occursOnceIn(50)) {
@@ -102,15 +113,34 @@ final class RandomJournal {
         } else if (occursOnceIn(100)) {
             inputs.send(new LinkProgressInputEncoder(), input -> input.linkId(random.nextLong()));
         } else {
-            inputs.send(new OrderInputEncoder(), this::encodeOrderInput);
+            inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, chooseAction()));
         }
+    }
+
+    /** Rests more orders than a step removes, and starts overlapping mass cancels, which later inputs then meet. */
+    private void writeLargeMassCancels() {
+        int orderCount = random.nextInt(5, 15) * MarketRules.MASS_CANCEL_STEP_SIZE;
+        for (int count = 0; count < orderCount; count++) {
+            inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, Action.ENTER));
+        }
+        for (int remaining = random.nextInt(1, 6); remaining > 0; remaining--) {
+            inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, Action.MASS_CANCEL));
+        }
+    }
+
+    private PartitionRules drawPartitionRules() {
+        return new PartitionRules(
+                MarketRules.VERSION,
+                maxOpenOrdersPerSession,
+                chooseValue(50, 2_000, 1_000_000, 1_000_000),
+                chooseValue(1, 4, 40, 2_000));
     }
 
     /** Restrictions are lifted more often than they are imposed, so that books still grow. */
     private DirectBuffer drawControlInput() {
         int session = chooseSession();
         boolean cancelsOrders = occursOnceIn(massCancelInterval / 25);
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(10)) {
             case 0 -> ControlInputs.encodeSymbolRules(chooseSymbol(), middlePrice, chooseValue(0, 0, 3, 333, 10_000));
             case 1 -> ControlInputs.encodeSessionRules(session, drawSessionRules());
             case 2 -> ControlInputs.encodeMarketHours(!cancelsOrders);
@@ -120,6 +150,9 @@ final class RandomJournal {
                 ControlInputs.encodeDisconnect(
                         session, loginNumbers.getOrDefault(session, 0) - (cancelsOrders ? 0 : 1));
             case 6 -> ControlInputs.encodeAudit(random.nextLong(), "operator", "halt");
+            case 7 ->
+                ControlInputs.encodeReferencePrice(random.nextInt(symbolCount + 2), middlePrice - random.nextInt(100));
+            case 8 -> ControlInputs.encodeDelisting(random.nextInt(symbolCount + 2), occursOnceIn(10));
             default -> ControlInputs.encodeRecovery(cancelsOrders ? random.nextInt(10) : 0);
         };
     }
@@ -139,9 +172,8 @@ final class RandomJournal {
         inputs.logIn(session, loginNumber);
     }
 
-    private void encodeOrderInput(OrderInputEncoder input) {
+    private void encodeOrderInput(OrderInputEncoder input, Action action) {
         orderId += orderIdStride;
-        Action action = chooseAction();
         Target target = new Target(chooseSession(), chooseSymbol(), orderId, occursOnceIn(2) ? Side.BUY : Side.SELL);
         if (action == Action.ENTER) {
             targets.add(target);
@@ -152,7 +184,13 @@ final class RandomJournal {
                 .loginNumber(
                         loginNumbers.getOrDefault(target.session(), 0) + (isFieldInvalid() ? chooseValue(-1, 1) : 0))
                 .queuedUs(random.nextInt(5_000))
-                .knownDuplicate(Booleans.encode(action != Action.CANCEL && isFieldInvalid()));
+                .knownDuplicate(Booleans.encode(isFieldInvalid()))
+                .expired(Booleans.encode(isFieldInvalid()))
+                .highestSentOrderId(occursOnceIn(2) ? 0 : orderId + random.nextInt(-1, 3) * orderIdStride)
+                .firstLoginNumber(
+                        occursOnceIn(2)
+                                ? 0
+                                : loginNumbers.getOrDefault(target.session(), 0) - chooseValue(-1, 0, 0, 3, 80));
         encodeRequest(input.request().action(action), action, target);
     }
 
@@ -162,7 +200,10 @@ final class RandomJournal {
         long validOrderId = isCancel && !occursOnceIn(20) ? 0 : orderId;
         boolean isMarket = occursOnceIn(40);
         request.requestId(random.nextLong())
-                .orderId(isFieldInvalid() ? random.nextLong(-2, orderId) : validOrderId)
+                .orderId(
+                        isFieldInvalid() || (action == Action.MASS_CANCEL && occursOnceIn(4))
+                                ? random.nextLong(-2, orderId)
+                                : validOrderId)
                 .firstOrderId(isFieldInvalid() ? random.nextLong() : target.firstOrderId())
                 .symbol(isFieldInvalid() ? random.nextInt(symbolCount + 2) : symbol)
                 .side(target.side())

@@ -7,6 +7,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.IOException;
@@ -76,6 +77,7 @@ class ReferenceEquivalenceTest {
                     List.of(actualReports, expectedReports).forEach(List::clear);
                 }
             }
+            engine.validateInvariants();
             assertThat(engine.getRestingOrderCount()).isGreaterThanOrEqualTo(RequestPrefetcher.MIN_RESTING_ORDER_COUNT);
         }
     }
@@ -98,6 +100,7 @@ class ReferenceEquivalenceTest {
 
         LogRecord finishEntry(long timestampNs) {
             buffer.putInt(LogRecord.LENGTH_OFFSET, length, ByteOrder.LITTLE_ENDIAN);
+            buffer.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
             buffer.putLong(LogRecord.TIMESTAMP_OFFSET, timestampNs, ByteOrder.LITTLE_ENDIAN);
             length = LogRecord.HEADER_LENGTH;
             return new LogRecord().wrap(buffer, 0);
@@ -124,6 +127,7 @@ class ReferenceEquivalenceTest {
             engine.onInput(timestampNs, input);
             restored.onInput(timestampNs, input);
             assertThat(engineReports).isEqualTo(expectedReports).isEqualTo(restoredReports);
+            assertThat(engine.hasUnfinishedMassCancel()).isEqualTo(reference.hasUnfinishedMassCancel());
             List.of(expectedReports, engineReports, restoredReports).forEach(List::clear);
         }
 
@@ -138,6 +142,8 @@ class ReferenceEquivalenceTest {
         }
 
         void compareBooks() {
+            engine.validateInvariants();
+            restored.validateInvariants();
             for (OrderBook book : restored.getBooks()) {
                 ReferenceBook expected = reference.findBook(book.getSymbol());
                 assertThat(book.getStatus()).isEqualTo(expected.getStatus());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
@@ -12,6 +13,30 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TradingStatusTest extends EngineFixture {
+    @Test
+    void shouldKeepADelistedSymbolClosed() {
+        sendInput(ControlInputs.encodeMarketHours(false));
+        sendInput(ControlInputs.encodeDelisting(ACME, true));
+        sendInput(ControlInputs.encodeMarketHours(true));
+
+        assertThat(enterBuy(1, 100, "10.00")).containsExactly("REJECTED #1 UNKNOWN_SYMBOL");
+        assertThat(bookChanges).containsExactly("ACME CLOSED at 1", "BOLT CLOSED at 1", "BOLT OPEN at 2");
+    }
+
+    @Test
+    void shouldCenterTheCollarOnANewReferencePriceUntilTheNextTrade() {
+        sendInput(ControlInputs.encodeSymbolRules(ACME, 0, 500));
+        enterBuy(1, 100, "10.00");
+        enterSell(1, 100, "10.00");
+
+        sendInput(ControlInputs.encodeReferencePrice(ACME, Prices.parse("1.0005")));
+
+        assertThat(enterBuy(2, 100, "1.06")).containsExactly("REJECTED #2 PRICE_COLLAR");
+        enterBuy(3, 100, "1.05");
+        enterSell(2, 100, "1.05");
+        assertThat(enterBuy(4, 100, "1.06")).containsExactly("ACCEPTED #4 100@1.06 leaves=100");
+    }
+
     @Test
     void shouldAcceptOnlyCancelsInAHaltedSymbol() {
         enterBuy(1, 100, "10.00");

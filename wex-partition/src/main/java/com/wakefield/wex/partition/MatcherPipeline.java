@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the event loop calls this class. The engine belongs to whichever thread holds this object's monitor, or to
  * the event loop while every accepted entry is matched.
+ *
+ * <p>An exception on either thread leaves an entry half applied. From then on nothing is matched or delivered, and each
+ * call that would throws.
  */
 final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private static final int SLOT_COUNT = 8;
@@ -37,6 +40,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private volatile long acceptedCount;
     private volatile long matchedCount;
 
+    private volatile @Nullable Throwable failure;
     private long appliedCount;
     private @Nullable PipelineSlot matchingSlot;
     private boolean hasUnfinishedMassCancel;
@@ -50,6 +54,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
 
     /** Returns the engine, for use until the next {@link #offerEntry}. The pipeline must be empty. */
     MatchingEngine getEngine() {
+        checkNotFailed();
         if (appliedCount != acceptedCount) {
             throw new IllegalStateException("the engine is in use by " + (acceptedCount - appliedCount) + " entries");
         }
@@ -76,6 +81,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
 
     @Override
     public @Nullable LogRecord peekCompletedEntry() {
+        checkNotFailed();
         return appliedCount < matchedCount ? getSlot(appliedCount).getEntry() : null;
     }
 
@@ -84,6 +90,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         if (matchedCount < acceptedCount) {
             matchAcceptedEntries();
         }
+        checkNotFailed();
     }
 
     /**
@@ -91,20 +98,32 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
      * new one.
      */
     void applyEntry(LogRecord entry, InputHandler controlInputListener) {
-        if (appliedCount == acceptedCount) {
-            engine.onEntry(entry, controlInputListener);
-            return;
+        checkNotFailed();
+        try {
+            if (appliedCount == acceptedCount) {
+                engine.onEntry(entry, controlInputListener);
+            } else {
+                PipelineSlot slot = getSlot(appliedCount++);
+                hasUnfinishedMassCancel = slot.hasUnfinishedMassCancel();
+                slot.deliverResults(batch, listener, controlInputListener);
+            }
+        } catch (RuntimeException | Error e) {
+            failure = e;
+            throw e;
         }
-
-        PipelineSlot slot = getSlot(appliedCount++);
-        hasUnfinishedMassCancel = slot.hasUnfinishedMassCancel();
-        slot.deliverResults(batch, listener, controlInputListener);
     }
 
     @Override
     public void close() {
-        awaitCompletion();
+        matchAcceptedEntries();
         engine.close();
+    }
+
+    private void checkNotFailed() {
+        Throwable cause = failure;
+        if (cause != null) {
+            throw new IllegalStateException("the matcher has failed: " + cause, cause);
+        }
     }
 
     private boolean hasOnlyOrders(LogRecord entry) {
@@ -120,13 +139,18 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         return true;
     }
 
+    /** Leaves a failure for the event loop to throw, which polls while an entry is in the pipeline. */
     private synchronized void matchAcceptedEntries() {
-        for (long count = matchedCount; count < acceptedCount; count++) {
-            PipelineSlot slot = getSlot(count);
-            matchingSlot = slot;
-            slot.matchEntry(engine);
-            matchingSlot = null;
-            matchedCount = count + 1;
+        try {
+            for (long count = matchedCount; count < acceptedCount && failure == null; count++) {
+                PipelineSlot slot = getSlot(count);
+                matchingSlot = slot;
+                slot.matchEntry(engine);
+                matchingSlot = null;
+                matchedCount = count + 1;
+            }
+        } catch (RuntimeException | Error e) {
+            failure = e;
         }
     }
 

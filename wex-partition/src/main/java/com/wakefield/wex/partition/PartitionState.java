@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
 final class PartitionState implements StateMachine {
     private static final int SNAPSHOT_VERSION = 3;
-    private static final int VERSION_WITHOUT_AUDIT_TRAIL = 2;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -130,11 +129,7 @@ final class PartitionState implements StateMachine {
 
     @Override
     public void readSnapshot(DataInput snapshot) throws IOException {
-        int version = snapshot.readInt();
-        boolean hasAuditTrail = version != VERSION_WITHOUT_AUDIT_TRAIL;
-        if (hasAuditTrail) {
-            FormatVersions.check("the partition snapshot", version, SNAPSHOT_VERSION);
-        }
+        FormatVersions.check("the partition snapshot", snapshot.readInt(), SNAPSHOT_VERSION);
         stateHash = snapshot.readLong();
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
             sequencesByLinkId.put(snapshot.readLong(), snapshot.readLong());
@@ -143,9 +138,7 @@ final class PartitionState implements StateMachine {
             getReports(snapshot.readInt()).readFrom(snapshot);
         }
         openBlocks.readFrom(snapshot);
-        if (hasAuditTrail) {
-            auditTrail.readFrom(snapshot);
-        }
+        auditTrail.readFrom(snapshot);
         getEngine().readSnapshot(snapshot);
     }
 

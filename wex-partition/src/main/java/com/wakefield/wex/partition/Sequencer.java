@@ -1,10 +1,12 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
@@ -70,6 +72,15 @@ final class Sequencer {
                     .rulesVersion(MarketRules.VERSION)
                     .partition(partition);
             appendOwnInput(input);
+        }
+        ClusterSettings settings = config.settings();
+        PartitionRules rules = new PartitionRules(
+                MarketRules.VERSION,
+                settings.maxOpenOrdersPerSession(),
+                settings.maxOpenOrders(),
+                settings.maxSweepOrders());
+        if (!rules.equals(engine.getRules())) {
+            appendOwnInput(ControlInputs.encodePartitionRules(rules));
         }
         int recoveryNumber = Recoveries.getRecoveryNumber(replica.getServingEpoch());
         if (recoveryNumber > engine.getRecoveryNumber()) {

@@ -4,22 +4,28 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.matching.BookListener;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -28,10 +34,12 @@ import org.junit.jupiter.api.Test;
 
 class MatcherPipelineTest {
     private static final long SYMBOL = Symbols.encode("ACME");
+    private static final InputHandler IGNORED_INPUTS = (timestampNs, input) -> {};
 
     @AutoClose("shutdown")
     private final ExecutorService matcherThread = Executors.newSingleThreadExecutor();
 
+    private final OutOfMemoryError failure = new OutOfMemoryError("no native memory");
     private long orderId;
 
     @Test
@@ -74,6 +82,84 @@ class MatcherPipelineTest {
 
             assertThat(state.getEngine().getRestingOrderCount()).isEqualTo(1);
         }
+    }
+
+    @Test
+    void shouldDeliverNothingAfterAnExceptionOnTheMatcherThread() {
+        List<Runnable> tasks = new ArrayList<>();
+        List<ReportType> delivered = new ArrayList<>();
+        try (MatcherPipeline pipeline = new MatcherPipeline(report -> delivered.add(report.reportType()), tasks::add)) {
+            pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
+            pipeline.getEngine().setBookListener(createListenerThatFailsOnce());
+            LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1), encodeOrder(Side.SELL, 1)));
+            pipeline.offerEntry(entry);
+            pipeline.offerEntry(createEntry(List.of(encodeOrder(Side.BUY, 1))));
+
+            tasks.forEach(Runnable::run);
+
+            assertFailed(pipeline, entry);
+        }
+        assertThat(delivered).isEmpty();
+    }
+
+    @Test
+    void shouldDeliverNothingAfterAnExceptionDuringADrain() {
+        List<Runnable> tasks = new ArrayList<>();
+        List<ReportType> delivered = new ArrayList<>();
+        try (MatcherPipeline pipeline = new MatcherPipeline(report -> delivered.add(report.reportType()), tasks::add)) {
+            pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
+            pipeline.getEngine().setBookListener(createListenerThatFailsOnce());
+            LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1)));
+            pipeline.offerEntry(entry);
+
+            assertThatThrownBy(pipeline::awaitCompletion).hasRootCause(failure);
+            tasks.forEach(Runnable::run);
+
+            assertFailed(pipeline, entry);
+        }
+        assertThat(delivered).isEmpty();
+    }
+
+    @Test
+    void shouldDeliverNoLaterEntryAfterAnExceptionOfTheListener() {
+        List<ReportType> delivered = new ArrayList<>();
+        ReportListener listener = report -> {
+            delivered.add(report.reportType());
+            throw failure;
+        };
+        try (MatcherPipeline pipeline = new MatcherPipeline(listener, Runnable::run)) {
+            pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
+            LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1)));
+            pipeline.offerEntry(entry);
+            pipeline.offerEntry(createEntry(List.of(encodeOrder(Side.BUY, 1))));
+
+            assertThatThrownBy(() -> pipeline.applyEntry(pipeline.peekCompletedEntry(), IGNORED_INPUTS))
+                    .isSameAs(failure);
+
+            assertFailed(pipeline, entry);
+        }
+        assertThat(delivered).hasSize(1);
+    }
+
+    private void assertFailed(MatcherPipeline pipeline, LogRecord entry) {
+        assertThatThrownBy(pipeline::awaitCompletion).hasRootCause(failure);
+        assertThatThrownBy(pipeline::peekCompletedEntry).hasRootCause(failure);
+        assertThatThrownBy(pipeline::getEngine).hasRootCause(failure);
+        assertThatThrownBy(() -> pipeline.applyEntry(entry, IGNORED_INPUTS)).hasRootCause(failure);
+    }
+
+    /** A second attempt at the same entry would succeed, as after a failed allocation. */
+    private BookListener createListenerThatFailsOnce() {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        return (BookListener) Proxy.newProxyInstance(
+                BookListener.class.getClassLoader(),
+                new Class<?>[] {BookListener.class},
+                (proxy, method, arguments) -> {
+                    if (!hasFailed.getAndSet(true)) {
+                        throw failure;
+                    }
+                    return null;
+                });
     }
 
     /** Keeps the pipeline as full as it gets, and returns the state hash after each entry. */

@@ -3,11 +3,14 @@ package com.wakefield.wex.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.codec.AuditInputEncoder;
+import com.wakefield.wex.protocol.codec.DelistInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.HaltInputEncoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputEncoder;
+import com.wakefield.wex.protocol.codec.PartitionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputEncoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputEncoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.util.function.Consumer;
@@ -22,6 +25,25 @@ public final class ControlInputs {
         return encodeInput(
                 new SymbolRulesInputEncoder(),
                 input -> input.symbol(symbol).referencePrice(referencePrice).collarBasisPoints(collarBasisPoints));
+    }
+
+    public static DirectBuffer encodeReferencePrice(long symbol, int referencePrice) {
+        return encodeInput(
+                new ReferencePriceInputEncoder(), input -> input.symbol(symbol).referencePrice(referencePrice));
+    }
+
+    public static DirectBuffer encodeDelisting(long symbol, boolean delisted) {
+        return encodeInput(
+                new DelistInputEncoder(), input -> input.symbol(symbol).delisted(Booleans.encode(delisted)));
+    }
+
+    public static DirectBuffer encodePartitionRules(PartitionRules rules) {
+        return encodeInput(
+                new PartitionRulesInputEncoder(),
+                input -> input.rulesVersion(rules.version())
+                        .maxOpenOrdersPerSession(rules.maxOpenOrdersPerSession())
+                        .maxOpenOrders(rules.maxOpenOrders())
+                        .maxSweepOrders(rules.maxSweepOrders()));
     }
 
     public static DirectBuffer encodeSessionRules(int session, SessionRules rules) {

@@ -1,14 +1,21 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A mass cancel of the reference book, from its first step to its last report. */
 final class MassCancel {
-    private final int session;
+    final int session;
+
+    /** Of the sessions' oldest unfinished mass cancels, the one with the lowest rank runs the next step. */
+    long rank;
+
     private final long maxFirstOrderId;
     private final Reason reason;
     private final List<ReferenceBook> books;
@@ -22,7 +29,12 @@ final class MassCancel {
 
     /** Creates a member's mass cancel. */
     MassCancel(OrderInputDecoder input, List<ReferenceBook> books, Reporter reporter) {
-        this(input.session(), Reason.MASS_CANCEL, books, reporter);
+        this(
+                input.session(),
+                getIdBound(input, reporter.getSession(input.session())),
+                Reason.MASS_CANCEL,
+                books,
+                reporter);
         this.requestId = input.request().requestId();
         this.queuedUs = input.queuedUs();
         this.orderId = input.request().orderId();
@@ -30,17 +42,35 @@ final class MassCancel {
     }
 
     /** Creates a mass cancel that answers no request. */
-    MassCancel(int session, Reason reason, List<ReferenceBook> books, Reporter reporter) {
+    MassCancel(int session, long maxFirstOrderId, Reason reason, List<ReferenceBook> books, Reporter reporter) {
         this.session = session;
-        this.maxFirstOrderId = reporter.getSession(session).highestOrderId;
+        this.maxFirstOrderId = maxFirstOrderId;
         this.reason = reason;
         this.books = books;
         this.reporter = reporter;
     }
 
+    /** Returns the mass cancel that keeps {@code order}, in {@code book}, from trading, or null. */
+    static @Nullable MassCancel findCovering(ReferenceOrder order, ReferenceBook book, Reporter reporter) {
+        if (reporter.rules.version() == 1) {
+            return null;
+        }
+        return reporter.getSession(order.session).unfinishedMassCancels.stream()
+                .filter(candidate -> candidate.symbol == Symbols.ALL || candidate.symbol == book.getSymbol())
+                .filter(candidate -> order.firstOrderId <= candidate.maxFirstOrderId)
+                .min(Comparator.comparing((MassCancel candidate) -> candidate.symbol == Symbols.ALL)
+                        .thenComparingLong(candidate -> -candidate.maxFirstOrderId))
+                .orElse(null);
+    }
+
+    void removeOrder(ReferenceBook book, long firstOrderId) {
+        reporter.setAnswer(0, 0);
+        book.cancelOrder(session, firstOrderId, 0, reason);
+        canceledCount++;
+    }
+
     /** Cancels up to one step's number of orders, and returns whether the mass cancel is finished. */
     boolean runStep() {
-        reporter.setAnswer(0, 0);
         int countLimit = canceledCount + MarketRules.MASS_CANCEL_STEP_SIZE;
         while (bookIndex < books.size()) {
             ReferenceBook book = books.get(bookIndex);
@@ -51,8 +81,7 @@ final class MassCancel {
             } else if (canceledCount == countLimit) {
                 return false;
             } else {
-                book.cancelOrder(session, firstOrderId, 0, reason);
-                canceledCount++;
+                removeOrder(book, firstOrderId);
             }
         }
         reporter.setAnswer(requestId, queuedUs);
@@ -62,5 +91,12 @@ final class MassCancel {
                 .quantity(canceledCount);
         reporter.sendReport();
         return true;
+    }
+
+    private static long getIdBound(OrderInputDecoder input, ReferenceSession session) {
+        long belowOwnId = Math.max(1, input.request().orderId()) - 1;
+        return input.firstLoginNumber() == 0
+                ? belowOwnId
+                : Math.max(belowOwnId, session.getMarkBeforeLogin(input.firstLoginNumber()));
     }
 }

@@ -17,21 +17,24 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One symbol's book, written for clarity. Its actions take requests that have passed validation. */
 public final class ReferenceBook {
     // The symbol's rules, which the partition sets.
     int collarBasisPoints;
-    boolean halted;
+
+    /** The later of the last trade's price and the reference price. */
+    int centerPrice;
 
     private final long symbol;
-    private final int referencePrice;
     private final Reporter reporter;
     private final NavigableMap<Integer, ReferenceLevel> bids = new TreeMap<>(Comparator.reverseOrder());
     private final NavigableMap<Integer, ReferenceLevel> offers = new TreeMap<>();
@@ -50,7 +53,7 @@ public final class ReferenceBook {
 
     ReferenceBook(long symbol, int referencePrice, MarketStatus status, Reporter reporter) {
         this.symbol = symbol;
-        this.referencePrice = referencePrice;
+        this.centerPrice = referencePrice;
         this.status = status;
         this.reporter = reporter;
     }
@@ -112,7 +115,7 @@ public final class ReferenceBook {
         beginEvent(ReportType.ACCEPTED, order, quantity);
         reporter.sendReport();
 
-        IntPredicate acceptsPrice = price == 0 ? getCollar(side) : order::acceptsPrice;
+        IntPredicate acceptsPrice = getAcceptedPrices(order);
         Reason cancelReason = timeInForce == TimeInForce.FOK ? findKillReason(order, acceptsPrice) : Reason.NONE;
         if (cancelReason == Reason.NONE) {
             matchOrder(order, acceptsPrice);
@@ -181,61 +184,101 @@ public final class ReferenceBook {
         }
     }
 
-    int getLastOrReferencePrice() {
-        return lastTradePrice == 0 ? referencePrice : lastTradePrice;
-    }
-
     /** Returns the prices that the collar now allows an order of {@code side}. */
     IntPredicate getCollar(Side side) {
-        long center = getLastOrReferencePrice();
+        long center = centerPrice;
         long direction = side == Side.BUY ? 1 : -1;
         return price -> collarBasisPoints == 0 || direction * (price - center) * 10_000 <= center * collarBasisPoints;
     }
 
-    boolean wouldTrade(Side side, int price) {
-        return !(side == Side.BUY ? offers : bids).headMap(price, true).isEmpty();
+    /** Returns whether the best opposite order is within the price, or for a market order the collar, of an order. */
+    boolean isReachedBy(ReferenceOrder incoming) {
+        NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
+        return !levels.isEmpty() && getAcceptedPrices(incoming).test(levels.firstKey());
+    }
+
+    SweepPlan planSweep(ReferenceOrder incoming) {
+        SweepPlan plan = new SweepPlan(incoming.openQuantity);
+        Iterator<ReferenceOrder> orders = iterateOrders(incoming);
+        int sweepLimit = reporter.rules.maxSweepOrders();
+        boolean canceled = false;
+        while (!canceled && plan.missingQuantity > 0 && plan.coveredOrders.size() <= sweepLimit && orders.hasNext()) {
+            ReferenceOrder resting = orders.next();
+            if (MassCancel.findCovering(resting, this, reporter) != null) {
+                plan.coveredOrders.add(resting);
+            } else if (plan.otherOrders.size() >= sweepLimit) {
+                plan.stopsAtSweepLimit = true;
+                canceled = true;
+            } else {
+                plan.otherOrders.add(resting);
+                switch (findPrevention(resting, incoming)) {
+                    case NONE -> plan.addTrade(resting);
+                    case CANCEL_OLDEST -> {}
+                    default -> canceled = true;
+                }
+            }
+        }
+        reporter.recordSweepDepth(plan.coveredOrders.size() + plan.otherOrders.size());
+        return plan;
+    }
+
+    /** Iterates lazily over the orders at the prices that {@code incoming} accepts, in priority order. */
+    private Iterator<ReferenceOrder> iterateOrders(ReferenceOrder incoming) {
+        NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
+        IntPredicate acceptsPrice = getAcceptedPrices(incoming);
+        return Stream.iterate(
+                        getFirstOrder(levels.firstEntry()),
+                        order -> order != null && acceptsPrice.test(order.price),
+                        order -> order.next != null ? order.next : getFirstOrder(levels.higherEntry(order.price)))
+                .iterator();
+    }
+
+    private static @Nullable ReferenceOrder getFirstOrder(Map.@Nullable Entry<Integer, ReferenceLevel> level) {
+        return level == null ? null : level.getValue().getFirstOrder();
+    }
+
+    private IntPredicate getAcceptedPrices(ReferenceOrder incoming) {
+        return incoming.price == 0 ? getCollar(incoming.side) : incoming::acceptsPrice;
     }
 
     /** Returns why a fill-or-kill order cannot fill completely, or {@link Reason#NONE}. */
     private Reason findKillReason(ReferenceOrder incoming, IntPredicate acceptsPrice) {
-        if (!canFillCompletely(incoming, incoming::acceptsPrice, resting -> SelfTradePrevention.NONE)) {
-            return Reason.UNFILLED_REMAINDER;
-        }
-        if (!canFillCompletely(incoming, acceptsPrice, resting -> SelfTradePrevention.NONE)) {
-            return Reason.PRICE_COLLAR;
-        }
-        return canFillCompletely(incoming, acceptsPrice, resting -> findPrevention(resting, incoming))
-                ? Reason.NONE
-                : Reason.SELF_TRADE;
-    }
-
-    private boolean canFillCompletely(
-            ReferenceOrder incoming,
-            IntPredicate acceptsPrice,
-            Function<ReferenceOrder, SelfTradePrevention> preventionFinder) {
-        long availableQuantity = 0;
+        long quantity = 0;
+        long orderCount = 0;
+        int levelCount = 0;
         for (ReferenceLevel level : getOppositeLevels(incoming).values()) {
-            if (!acceptsPrice.test(level.getPrice())) {
+            if (!incoming.acceptsPrice(level.getPrice())) {
                 break;
             }
-            for (ReferenceOrder resting = level.getFirstOrder(); resting != null; resting = resting.next) {
-                SelfTradePrevention prevention = preventionFinder.apply(resting);
-                if (prevention == SelfTradePrevention.NONE) {
-                    availableQuantity += resting.openQuantity;
-                } else if (prevention != SelfTradePrevention.CANCEL_OLDEST) {
-                    return false;
-                }
-                if (availableQuantity >= incoming.openQuantity) {
-                    return true;
-                }
+            reporter.recordSweepDepth(++levelCount);
+            quantity += level.quantity;
+            orderCount += level.getOrderCount();
+            if (quantity >= incoming.openQuantity) {
+                return acceptsPrice.test(level.getPrice()) ? findKillReason(planSweep(incoming)) : Reason.PRICE_COLLAR;
+            }
+            if (orderCount > reporter.rules.maxSweepOrders()) {
+                return Reason.SWEEP_LIMIT;
             }
         }
-        return false;
+        return Reason.UNFILLED_REMAINDER;
+    }
+
+    private static Reason findKillReason(SweepPlan plan) {
+        if (plan.stopsAtSweepLimit) {
+            return Reason.SWEEP_LIMIT;
+        }
+        return plan.missingQuantity > 0 ? Reason.SELF_TRADE : Reason.NONE;
     }
 
     private void matchOrder(ReferenceOrder incoming, IntPredicate acceptsPrice) {
         NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
+        int reachedCount = 0;
         while (incoming.openQuantity > 0 && !levels.isEmpty() && acceptsPrice.test(levels.firstKey())) {
+            if (++reachedCount > reporter.rules.maxSweepOrders()) {
+                cancelIncomingOrder(incoming, Reason.SWEEP_LIMIT);
+                return;
+            }
+            reporter.recordSweepDepth(reachedCount);
             ReferenceOrder resting = levels.firstEntry().getValue().getFirstOrder();
             switch (findPrevention(resting, incoming)) {
                 case CANCEL_NEWEST -> cancelIncomingOrder(incoming, Reason.SELF_TRADE);
@@ -275,6 +318,7 @@ public final class ReferenceBook {
         incoming.openQuantity -= quantity;
         incoming.filledQuantity += quantity;
         lastTradePrice = resting.price;
+        centerPrice = resting.price;
         lastTradeQuantity = quantity;
         volume += quantity;
         tradeCount++;
@@ -295,7 +339,7 @@ public final class ReferenceBook {
         level.appendOrder(order);
         level.quantity += order.openQuantity;
         getOrders(order.session).put(order.firstOrderId, order);
-        reporter.getSession(order.session).openOrderCount++;
+        reporter.countOpenOrders(order.session, 1);
     }
 
     /** Takes {@code quantity} shares from a resting order, and removes the order if none remain. */
@@ -306,7 +350,7 @@ public final class ReferenceBook {
         if (order.openQuantity == 0) {
             level.removeOrder(order);
             getOrders(order.session).remove(order.firstOrderId);
-            reporter.getSession(order.session).openOrderCount--;
+            reporter.countOpenOrders(order.session, -1);
         }
         if (level.getOrderCount() == 0) {
             getLevelsByPrice(order.side).remove(order.price);

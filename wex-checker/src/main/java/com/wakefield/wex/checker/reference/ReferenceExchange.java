@@ -8,9 +8,10 @@ import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.SessionRules;
-import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -20,6 +21,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,7 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     public boolean hasUnfinishedMassCancel() {
-        return !market.unfinishedMassCancels.isEmpty();
+        return !market.massCancels.isEmpty();
     }
 
     @Override
@@ -66,24 +68,47 @@ public final class ReferenceExchange implements InputHandler {
         }
         RequestDecoder request = input.request();
         reporter.setAnswer(request.requestId(), input.queuedUs());
-        boolean hasOrderId = request.action() != Action.CANCEL || request.orderId() != 0;
-        if (hasOrderId && (request.orderId() <= session.highestOrderId || Booleans.decode(input.knownDuplicate()))) {
-            refuseRequest(input, ReportType.DUPLICATE, Reason.NONE);
-            return;
+        boolean duplicate = isDuplicate(input, session.highestOrderId);
+        if (request.action() != Action.CANCEL && !duplicate) {
+            session.highestOrderId = Math.max(session.highestOrderId, request.orderId());
         }
-        if (request.action() != Action.CANCEL) {
-            session.highestOrderId = request.orderId();
+        if (Requests.isCancel(request.action())) {
+            session.highestOrderId = Math.max(session.highestOrderId, input.highestSentOrderId());
         }
         ReferenceBook book = findBook(request.symbol());
         Reason reason = validateRequest(request, session);
-        if (request.action() == Action.MASS_CANCEL && request.symbol() == Symbols.ALL) {
-            market.startMassCancel(new MassCancel(input, market.books, reporter));
+        if (duplicate) {
+            refuseRequest(input, ReportType.DUPLICATE, Reason.NONE);
+        } else if (input.expired() == BooleanType.TRUE && !Requests.isCancel(request.action())) {
+            refuseRequest(input, ReportType.BUSY, Reason.NONE);
+        } else if (Requests.isForAllPartitions(request)) {
+            market.massCancels.startRequested(new MassCancel(input, market.books, reporter));
         } else if (book == null) {
             refuseRequest(input, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         } else if (reason != Reason.NONE) {
             refuseRequest(input, ReportType.REJECTED, reason);
         } else {
+            reporter.sweepDepth = 0;
             executeRequest(input, book);
+            chargeSweep(session);
+        }
+    }
+
+    private static boolean isDuplicate(OrderInputDecoder input, long mark) {
+        long orderId = input.request().orderId();
+        boolean isUsed = orderId <= mark || Booleans.decode(input.knownDuplicate());
+        return switch (input.request().action()) {
+            case CANCEL -> orderId != 0 && orderId <= mark;
+            case MASS_CANCEL -> isUsed && input.firstLoginNumber() == 0;
+            default -> isUsed;
+        };
+    }
+
+    private void chargeSweep(ReferenceSession session) {
+        int sweepLimit = reporter.rules.maxSweepOrders();
+        int freeDepth = sweepLimit / MarketRules.FREE_SWEEP_DIVISOR;
+        if (reporter.sweepDepth > freeDepth) {
+            session.addSweepDebt(reporter.sweepDepth - freeDepth, reporter.getTimestampNs(), sweepLimit);
         }
     }
 
@@ -102,30 +127,73 @@ public final class ReferenceExchange implements InputHandler {
                         request.flags());
             }
         } else if (request.action() == Action.MASS_CANCEL) {
-            market.startMassCancel(new MassCancel(input, List.of(book), reporter));
+            market.massCancels.startRequested(new MassCancel(input, List.of(book), reporter));
         } else if (!book.isOpen(session, request.firstOrderId())) {
             refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
         } else if (request.action() == Action.CANCEL) {
             book.cancelOrder(session, request.firstOrderId(), request.quantity(), Reason.NONE);
         } else {
             ReferenceOrder order = book.getOrder(session, request.firstOrderId());
-            if (admitOrder(input, book, order.side, order.flags)) {
+            if (MassCancel.findCovering(order, book, reporter) != null) {
+                removeCoveredOrders(input, book, List.of(order));
+                refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
+            } else if (admitOrder(input, book, order.side, order.flags)) {
                 book.replaceOrder(session, order.firstOrderId, request.orderId(), request.quantity(), request.price());
             }
         }
     }
 
-    /** Returns whether the trading status and the protections allow a valid enter or replace. Rejects it if not. */
+    /** Returns whether the trading status and the protections allow a valid enter or replace. Answers it if not. */
     private boolean admitOrder(OrderInputDecoder input, ReferenceBook book, Side side, int flags) {
+        RequestDecoder request = input.request();
         SessionRules rules = reporter.getSession(input.session()).rules;
-        Reason reason = rules == null ? Reason.NONE : checkMemberRules(rules, input.request(), book);
+        Reason reason = rules == null ? Reason.NONE : checkMemberRules(rules, request, book);
         if (reason == Reason.NONE) {
-            reason = checkSymbolRules(book, side, input.request().price(), flags);
+            reason = checkSymbolRules(book, side, request.price());
         }
         if (reason != Reason.NONE) {
             refuseRequest(input, ReportType.REJECTED, reason);
+            return false;
         }
-        return reason == Reason.NONE;
+        // A post-only order is refused at the first share that it would trade.
+        int quantity = OrderFlags.isPostOnly(flags) ? 1 : request.quantity();
+        ReferenceOrder order = new ReferenceOrder(input.session(), 0, side, request.price(), quantity, flags);
+        return !book.isReachedBy(order) || admitCrossingOrder(input, book, order);
+    }
+
+    private boolean admitCrossingOrder(OrderInputDecoder input, ReferenceBook book, ReferenceOrder order) {
+        ReferenceSession session = reporter.getSession(order.session);
+        int sweepLimit = reporter.rules.maxSweepOrders();
+        if (session.getSweepDebt(reporter.getTimestampNs(), sweepLimit) > sweepLimit) {
+            refuseRequest(input, ReportType.BUSY, Reason.NONE);
+            return false;
+        }
+        boolean firstVersion = reporter.rules.version() == 1;
+        long maxNotional = firstVersion || session.rules == null ? 0 : session.rules.maxOrderNotional();
+        boolean postOnly = OrderFlags.isPostOnly(order.flags);
+        if (!postOnly && maxNotional == 0 && (firstVersion || market.massCancels.isEmpty())) {
+            return true;
+        }
+        SweepPlan plan = book.planSweep(order);
+        if (plan.coveredOrders.size() > sweepLimit) {
+            refuseRequest(input, ReportType.BUSY, Reason.NONE);
+        } else if (postOnly && !plan.otherOrders.isEmpty()) {
+            refuseRequest(input, ReportType.REJECTED, Reason.POST_ONLY);
+        } else if (maxNotional != 0 && plan.notional + (long) plan.missingQuantity * order.price > maxNotional) {
+            refuseRequest(input, ReportType.REJECTED, Reason.NOTIONAL_LIMIT);
+        } else {
+            removeCoveredOrders(input, book, plan.coveredOrders);
+            return true;
+        }
+        return false;
+    }
+
+    private void removeCoveredOrders(OrderInputDecoder input, ReferenceBook book, List<ReferenceOrder> orders) {
+        for (ReferenceOrder order : orders) {
+            Objects.requireNonNull(MassCancel.findCovering(order, book, reporter))
+                    .removeOrder(book, order.firstOrderId);
+        }
+        reporter.setAnswer(input.request().requestId(), input.queuedUs());
     }
 
     private Reason checkMemberRules(SessionRules rules, RequestDecoder request, ReferenceBook book) {
@@ -135,24 +203,20 @@ public final class ReferenceExchange implements InputHandler {
         if (rules.maxOrderQuantity() != 0 && request.quantity() > rules.maxOrderQuantity()) {
             return Reason.QUANTITY_LIMIT;
         }
-        long notional =
-                (long) request.quantity() * (request.price() == 0 ? book.getLastOrReferencePrice() : request.price());
+        long notional = (long) request.quantity() * (request.price() == 0 ? book.centerPrice : request.price());
         return rules.maxOrderNotional() != 0 && notional > rules.maxOrderNotional()
                 ? Reason.NOTIONAL_LIMIT
                 : Reason.NONE;
     }
 
-    private static Reason checkSymbolRules(ReferenceBook book, Side side, int price, int flags) {
+    private Reason checkSymbolRules(ReferenceBook book, Side side, int price) {
         if (book.getStatus() == MarketStatus.CLOSED) {
-            return Reason.MARKET_CLOSED;
+            return market.isDelisted(book) ? Reason.UNKNOWN_SYMBOL : Reason.MARKET_CLOSED;
         }
         if (book.getStatus() == MarketStatus.HALTED) {
             return Reason.HALTED;
         }
-        if (price != 0 && !book.getCollar(side).test(price)) {
-            return Reason.PRICE_COLLAR;
-        }
-        return OrderFlags.isPostOnly(flags) && book.wouldTrade(side, price) ? Reason.POST_ONLY : Reason.NONE;
+        return price == 0 || book.getCollar(side).test(price) ? Reason.NONE : Reason.PRICE_COLLAR;
     }
 
     private Reason validateRequest(RequestDecoder request, ReferenceSession session) {
@@ -178,10 +242,10 @@ public final class ReferenceExchange implements InputHandler {
         }
         Reason reason = validateQuantityAndPrice(request, request.orderType());
         boolean mayRest = request.orderType() == OrderType.LIMIT && request.timeInForce() == TimeInForce.DAY;
-        if (reason == Reason.NONE && mayRest && session.openOrderCount >= market.maxOpenOrdersPerSession) {
-            return Reason.OPEN_ORDER_LIMIT;
-        }
-        return reason;
+        boolean hasCapacity = session.openOrderCount < reporter.rules.maxOpenOrdersPerSession()
+                && session.openOrderCount / MarketRules.OPEN_ORDERS_PER_FREE_ORDER + reporter.openOrderCount
+                        < reporter.rules.maxOpenOrders();
+        return reason == Reason.NONE && mayRest && !hasCapacity ? Reason.OPEN_ORDER_LIMIT : reason;
     }
 
     private static Reason validateQuantityAndPrice(RequestDecoder request, OrderType orderType) {

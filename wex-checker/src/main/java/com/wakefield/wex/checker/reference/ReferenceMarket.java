@@ -2,14 +2,14 @@ package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
-import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
@@ -17,183 +17,180 @@ import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.sbe.MessageDecoderFlyweight;
 
-/** A partition's books, rules and trading status, with the inputs other than order messages that change them. */
+/**
+ * A partition's books, rules and trading status, with the inputs other than order messages that change them. Each
+ * condition is a set of IDs, from which a book's status is derived.
+ */
 final class ReferenceMarket {
     final Long2ObjectHashMap<ReferenceBook> booksBySymbol = new Long2ObjectHashMap<>();
     final List<ReferenceBook> books = new ArrayList<>();
-    final Queue<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
     final Set<Long> blockedMemberIds = new HashSet<>();
-    int maxOpenOrdersPerSession;
+    final MassCancelSchedule massCancels;
 
+    /** Each of these two may contain {@link Symbols#ALL}. A symbol that is closed on its own is delisted. */
+    private final Set<Long> closedSymbols = new HashSet<>();
+
+    private final Set<Long> haltedSymbols = new HashSet<>();
+    private final Int2ObjectHashMap<Consumer<Frame>> handlersByType = new Int2ObjectHashMap<>();
     private final Reporter reporter;
-    private boolean dayStarted;
-    private boolean closed;
-    private boolean halted;
     private int lastRecoveryNumber;
 
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
+        this.massCancels = new MassCancelSchedule(reporter, books);
+        addHandler(new StartDayInputDecoder(), this::startDay);
+        addHandler(new PartitionRulesInputDecoder(), rules -> changeRules(PartitionRules.decode(rules)));
+        addHandler(new ListSymbolInputDecoder(), listing -> listSymbol(listing.symbol(), listing.referencePrice()));
+        addHandler(
+                new SymbolRulesInputDecoder(),
+                rules -> listSymbol(rules.symbol(), rules.referencePrice()).collarBasisPoints =
+                        rules.collarBasisPoints());
+        addHandler(
+                new ReferencePriceInputDecoder(),
+                change -> Optional.ofNullable(booksBySymbol.get(change.symbol()))
+                        .ifPresent(book -> book.centerPrice = change.referencePrice()));
+        addHandler(
+                new SessionRulesInputDecoder(),
+                rules -> reporter.getSession(rules.session()).rules = SessionRules.decode(rules));
+        addHandler(
+                new LoginInputDecoder(),
+                login -> reporter.getSession(login.session()).logIn(login.loginNumber()));
+        addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
+        addHandler(
+                new KillSwitchInputDecoder(),
+                command -> blockMember(command.memberId(), Booleans.decode(command.blocked())));
+        addHandler(new MarketHoursInputDecoder(), command -> closeMarket(!Booleans.decode(command.open())));
+        addHandler(
+                new HaltInputDecoder(),
+                command -> setCondition(haltedSymbols, command.symbol(), Booleans.decode(command.halted())));
+        addHandler(new DelistInputDecoder(), this::delistSymbol);
+        addHandler(new RecoveryInputDecoder(), recovery -> recoverPartition(recovery.recoveryNumber()));
+        addHandler(new ContinueInputDecoder(), unused -> massCancels.runNextStep());
+        addHandler(new LinkProgressInputDecoder(), unused -> {});
+        addHandler(new AuditInputDecoder(), unused -> {});
     }
 
     void onControlInput(Frame input) {
-        switch (input.getType()) {
-            case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(new LoginInputDecoder()));
-            case ListSymbolInputDecoder.TEMPLATE_ID -> onListSymbol(input.decode(new ListSymbolInputDecoder()));
-            case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new StartDayInputDecoder()));
-            case SymbolRulesInputDecoder.TEMPLATE_ID -> onSymbolRules(input.decode(new SymbolRulesInputDecoder()));
-            case SessionRulesInputDecoder.TEMPLATE_ID -> onSessionRules(input.decode(new SessionRulesInputDecoder()));
-            case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
-            case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
-            case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
-            case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
-            case RecoveryInputDecoder.TEMPLATE_ID ->
-                onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
-            case ContinueInputDecoder.TEMPLATE_ID -> onContinue();
-            case LinkProgressInputDecoder.TEMPLATE_ID, AuditInputDecoder.TEMPLATE_ID -> {}
-            default -> throw input.createUnexpectedTypeException();
-        }
+        Optional.ofNullable(handlersByType.get(input.getType()))
+                .orElseThrow(input::createUnexpectedTypeException)
+                .accept(input);
     }
 
-    void startMassCancel(MassCancel massCancel) {
-        if (!massCancel.runStep()) {
-            unfinishedMassCancels.add(massCancel);
-        }
+    boolean isDelisted(ReferenceBook book) {
+        return closedSymbols.contains(book.getSymbol());
     }
 
-    private void onStartDay(StartDayInputDecoder input) {
-        if (dayStarted) {
-            return;
-        }
-        if (input.rulesVersion() != MarketRules.VERSION) {
-            throw new ProtocolException(
-                    "the journal has rulesVersion " + input.rulesVersion() + ", expected " + MarketRules.VERSION);
-        }
-        dayStarted = true;
-        reporter.setPartition(input.partition());
-        maxOpenOrdersPerSession = input.maxOpenOrdersPerSession();
+    private <T extends MessageDecoderFlyweight> void addHandler(T decoder, Consumer<T> handler) {
+        handlersByType.put(decoder.sbeTemplateId(), frame -> handler.accept(frame.decode(decoder)));
     }
 
-    private void onListSymbol(ListSymbolInputDecoder input) {
-        findOrAddBook(input.symbol(), input.referencePrice());
+    private void startDay(StartDayInputDecoder day) {
+        reporter.setPartition(day.partition());
+        reporter.rules = PartitionRules.decode(day);
+        addHandler(new StartDayInputDecoder(), unused -> {});
     }
 
-    private void onSymbolRules(SymbolRulesInputDecoder input) {
-        findOrAddBook(input.symbol(), input.referencePrice()).collarBasisPoints = input.collarBasisPoints();
+    private void changeRules(PartitionRules rules) {
+        boolean leavesVersion1 = reporter.rules.version() == 1 && rules.version() != 1;
+        reporter.findSessions(session -> true)
+                .forEach(id -> reporter.getSession(id).onRulesChange(leavesVersion1));
+        reporter.rules = rules;
     }
 
-    private void onSessionRules(SessionRulesInputDecoder input) {
-        reporter.getSession(input.session()).rules = SessionRules.decode(input);
-    }
-
-    private void onLogin(LoginInputDecoder input) {
-        ReferenceSession session = reporter.getSession(input.session());
-        session.loginNumber = Math.max(session.loginNumber, input.loginNumber());
-    }
-
-    private void onMarketHours(MarketHoursInputDecoder input) {
-        boolean wasOpen = !closed;
-        closed = !Booleans.decode(input.open());
-        updateStatuses();
-        if (wasOpen && closed) {
-            cancelOpenOrders(session -> true, Reason.MARKET_CLOSED);
-        }
-    }
-
-    private void onHalt(HaltInputDecoder input) {
-        ReferenceBook book = booksBySymbol.get(input.symbol());
-        if (input.symbol() == Symbols.ALL) {
-            halted = Booleans.decode(input.halted());
-        } else if (book != null) {
-            book.halted = Booleans.decode(input.halted());
-        }
-        updateStatuses();
-    }
-
-    private void onKillSwitch(KillSwitchInputDecoder input) {
-        if (!Booleans.decode(input.blocked())) {
-            blockedMemberIds.remove(input.memberId());
-        } else if (blockedMemberIds.add(input.memberId())) {
-            cancelOpenOrders(session -> session.belongsTo(input.memberId()), Reason.KILL_SWITCH);
-        }
-    }
-
-    private void onDisconnect(DisconnectInputDecoder input) {
-        ReferenceSession session = reporter.getSession(input.session());
-        if (session.loginNumber == input.loginNumber() && session.openOrderCount > 0) {
-            startMassCancel(new MassCancel(input.session(), Reason.DISCONNECTED, books, reporter));
-        }
-    }
-
-    private void onRecovery(int recoveryNumber) {
-        if (recoveryNumber <= lastRecoveryNumber) {
-            return;
-        }
-        lastRecoveryNumber = recoveryNumber;
-        reporter.moveIdCounters(recoveryNumber);
-        books.forEach(book -> book.recordRecovery(recoveryNumber));
-        for (int id : reporter.findSessions(candidate -> candidate.rules != null)) {
-            ReferenceSession session = reporter.getSession(id);
-            long survivingSequence = session.lastReportSequence;
-            session.lastReportSequence = Recoveries.moveCounter(survivingSequence, recoveryNumber);
-            reporter.beginReport(ReportType.NOTICE, id, Symbols.ALL)
-                    .reason(Reason.PARTITION_RECOVERED)
-                    .previousOrderId(survivingSequence);
-            reporter.sendReport();
-        }
-        cancelOpenOrders(session -> true, Reason.PARTITION_RECOVERED);
-        while (!unfinishedMassCancels.isEmpty()) {
-            onContinue();
-        }
-    }
-
-    private void onContinue() {
-        MassCancel oldest = unfinishedMassCancels.peek();
-        if (oldest != null && oldest.runStep()) {
-            unfinishedMassCancels.remove();
-        }
-    }
-
-    private ReferenceBook findOrAddBook(long symbol, int referencePrice) {
+    private ReferenceBook listSymbol(long symbol, int referencePrice) {
         return booksBySymbol.computeIfAbsent(symbol, unused -> {
-            ReferenceBook book = new ReferenceBook(symbol, referencePrice, getStatus(false), reporter);
+            ReferenceBook book = new ReferenceBook(symbol, referencePrice, getStatus(symbol), reporter);
             books.add(book);
             return book;
         });
     }
 
-    private void updateStatuses() {
-        books.forEach(book -> book.setStatus(getStatus(book.halted)));
+    private void delistSymbol(DelistInputDecoder command) {
+        if (command.symbol() != Symbols.ALL) {
+            setCondition(closedSymbols, command.symbol(), Booleans.decode(command.delisted()));
+        }
     }
 
-    private MarketStatus getStatus(boolean symbolHalted) {
-        if (closed) {
+    private void closeMarket(boolean closed) {
+        if (setCondition(closedSymbols, Symbols.ALL, closed)) {
+            massCancels.startUnrequested(session -> true, Reason.MARKET_CLOSED);
+        }
+    }
+
+    private void blockMember(long memberId, boolean blocked) {
+        if (setMembership(blockedMemberIds, memberId, blocked)) {
+            massCancels.startUnrequested(session -> session.belongsTo(memberId), Reason.KILL_SWITCH);
+        }
+    }
+
+    private void cancelDisconnected(DisconnectInputDecoder disconnect) {
+        ReferenceSession named = reporter.getSession(disconnect.session());
+        massCancels.startUnrequested(
+                session -> session == named && session.loginNumber == disconnect.loginNumber(), Reason.DISCONNECTED);
+    }
+
+    private void recoverPartition(int number) {
+        if (number > lastRecoveryNumber) {
+            lastRecoveryNumber = number;
+            reporter.moveIdCounters(number);
+            books.forEach(book -> book.recordRecovery(number));
+            reporter.findSessions(session -> session.rules != null).forEach(this::sendRecoveryNotice);
+            massCancels.startUnrequested(session -> true, Reason.PARTITION_RECOVERED);
+            while (!massCancels.isEmpty()) {
+                massCancels.runNextStep();
+            }
+        }
+    }
+
+    private void sendRecoveryNotice(int id) {
+        long lastSurviving = reporter.getSession(id).lastReportSequence;
+        reporter.getSession(id).lastReportSequence = Recoveries.moveCounter(lastSurviving, lastRecoveryNumber);
+        reporter.beginReport(ReportType.NOTICE, id, Symbols.ALL)
+                .reason(Reason.PARTITION_RECOVERED)
+                .previousOrderId(lastSurviving);
+        reporter.sendReport();
+    }
+
+    /** Returns whether the condition has just begun. It is ignored for a symbol that is not listed. */
+    private boolean setCondition(Set<Long> symbols, long symbol, boolean applies) {
+        boolean isKnown = symbol == Symbols.ALL || booksBySymbol.containsKey(symbol);
+        boolean hasBegun = isKnown && setMembership(symbols, symbol, applies);
+        books.forEach(book -> book.setStatus(getStatus(book.getSymbol())));
+        return hasBegun;
+    }
+
+    private MarketStatus getStatus(long symbol) {
+        if (closedSymbols.contains(Symbols.ALL) || closedSymbols.contains(symbol)) {
             return MarketStatus.CLOSED;
         }
-        return halted || symbolHalted ? MarketStatus.HALTED : MarketStatus.OPEN;
+        return haltedSymbols.contains(Symbols.ALL) || haltedSymbols.contains(symbol)
+                ? MarketStatus.HALTED
+                : MarketStatus.OPEN;
     }
 
-    private void cancelOpenOrders(Predicate<ReferenceSession> filter, Reason reason) {
-        List<MassCancel> massCancels = reporter.findSessions(filter.and(session -> session.openOrderCount > 0)).stream()
-                .map(session -> new MassCancel(session, reason, books, reporter))
-                .toList();
-        if (!massCancels.isEmpty()) {
-            startMassCancel(massCancels.get(0));
-            unfinishedMassCancels.addAll(massCancels.subList(1, massCancels.size()));
+    /** Returns whether {@code id} was added. */
+    private static boolean setMembership(Set<Long> ids, long id, boolean isMember) {
+        if (!isMember) {
+            ids.remove(id);
         }
+        return isMember && ids.add(id);
     }
 }

@@ -1,10 +1,18 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.SessionRules;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one session in one partition. */
 final class ReferenceSession {
+    final Deque<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
     int loginNumber;
     long highestOrderId;
     long lastReportSequence;
@@ -14,7 +22,56 @@ final class ReferenceSession {
     @Nullable
     SessionRules rules;
 
+    private final NavigableMap<Long, Integer> lastLoginsByMark = new TreeMap<>();
+    private long debt;
+    private long lastChargeNs;
+
     boolean belongsTo(long memberId) {
         return rules != null && rules.memberId() == memberId;
+    }
+
+    void logIn(int number) {
+        if (number <= loginNumber) {
+            return;
+        }
+        loginNumber = number;
+        lastLoginsByMark.put(highestOrderId, number);
+        if (lastLoginsByMark.size() > MarketRules.LOGIN_HISTORY_SIZE) {
+            long lowestMark = lastLoginsByMark.pollFirstEntry().getKey();
+            lastLoginsByMark.put(lowestMark, lastLoginsByMark.pollFirstEntry().getValue());
+        }
+    }
+
+    /** Returns the highest order ID that is known to come from a login below {@code number}. */
+    long getMarkBeforeLogin(int number) {
+        return lastLoginsByMark.entrySet().stream()
+                .filter(entry -> entry.getValue() >= number)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(highestOrderId);
+    }
+
+    void onRulesChange(boolean leavesVersion1) {
+        if (leavesVersion1) {
+            lastLoginsByMark.clear();
+            lastLoginsByMark.put(0L, loginNumber);
+        }
+        debt = 0;
+    }
+
+    void addSweepDebt(long orderCount, long nowNs, int sweepLimit) {
+        debt = getSweepDebt(nowNs, sweepLimit) + orderCount;
+        lastChargeNs = nowNs;
+    }
+
+    long getSweepDebt(long nowNs, int sweepLimit) {
+        if (debt == 0) {
+            return 0;
+        }
+        BigInteger repaid = BigInteger.valueOf(nowNs - lastChargeNs)
+                .abs()
+                .multiply(BigInteger.valueOf(sweepLimit))
+                .divide(BigInteger.valueOf(MarketRules.SWEEP_DEBT_PERIOD_NS));
+        return BigInteger.valueOf(debt).subtract(repaid).max(BigInteger.ZERO).longValueExact();
     }
 }

@@ -2,6 +2,7 @@ package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -13,8 +14,14 @@ import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Builds a partition's reports, and holds what its books share: the sessions and the ID counters. */
+/** Builds a partition's reports, and holds what its books share: the rules, the sessions and the counters. */
 final class Reporter {
+    PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
+    int openOrderCount;
+
+    /** The length of the current request's longest pass over a book. */
+    int sweepDepth;
+
     private final ReportListener listener;
     private final Int2ObjectHashMap<ReferenceSession> sessions = new Int2ObjectHashMap<>();
     private final ReportEncoder encoder = new ReportEncoder();
@@ -35,6 +42,10 @@ final class Reporter {
         this.partition = partition;
     }
 
+    long getTimestampNs() {
+        return timestampNs;
+    }
+
     void setTimestampNs(long timestampNs) {
         this.timestampNs = timestampNs;
     }
@@ -43,6 +54,15 @@ final class Reporter {
     void setAnswer(long requestId, int queuedUs) {
         this.requestId = requestId;
         this.queuedUs = queuedUs;
+    }
+
+    void recordSweepDepth(int depth) {
+        sweepDepth = Math.max(sweepDepth, depth);
+    }
+
+    void countOpenOrders(int session, int delta) {
+        getSession(session).openOrderCount += delta;
+        openOrderCount += delta;
     }
 
     ReferenceSession getSession(int session) {

@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
@@ -85,6 +86,12 @@ record ControlInputText(int session, long symbol, String text) {
                 StartDayInputDecoder day = input.decode(new StartDayInputDecoder());
                 yield "start-day trading_day=" + day.tradingDay() + " partition=" + day.partition() + " rules_version="
                         + day.rulesVersion() + " max_open_orders_per_session=" + day.maxOpenOrdersPerSession();
+            }
+            case PartitionRulesInputDecoder.TEMPLATE_ID -> {
+                PartitionRulesInputDecoder rules = input.decode(new PartitionRulesInputDecoder());
+                yield "partition-rules rules_version=" + rules.rulesVersion() + " max_open_orders_per_session="
+                        + rules.maxOpenOrdersPerSession() + " max_open_orders=" + rules.maxOpenOrders()
+                        + " max_sweep_orders=" + rules.maxSweepOrders();
             }
             case LinkProgressInputDecoder.TEMPLATE_ID -> {
                 LinkProgressInputDecoder progress = input.decode(new LinkProgressInputDecoder());

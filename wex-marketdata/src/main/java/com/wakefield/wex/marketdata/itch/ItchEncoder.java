@@ -117,7 +117,7 @@ final class ItchEncoder implements BookListener {
 
     @Override
     public void onOrderReplaced(
-            int listingIndex, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity) {
+            int listingIndex, long previousExchangeOrderId, long exchangeOrderId, Side side, int price, int quantity) {
         startMessage('U', REPLACE_LENGTH, getLocate(listingIndex))
                 .putLong(previousExchangeOrderId)
                 .putLong(exchangeOrderId)

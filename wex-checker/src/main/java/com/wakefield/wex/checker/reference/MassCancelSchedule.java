@@ -1,0 +1,80 @@
+package com.wakefield.wex.checker.reference;
+
+import com.wakefield.wex.protocol.codec.Reason;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Decides which mass cancel runs a step, and when. */
+final class MassCancelSchedule {
+    private final Reporter reporter;
+    private final List<ReferenceBook> books;
+    private final Set<ReferenceSession> waitingSessions = new HashSet<>();
+    private long lastRank;
+
+    MassCancelSchedule(Reporter reporter, List<ReferenceBook> books) {
+        this.reporter = reporter;
+        this.books = books;
+    }
+
+    boolean isEmpty() {
+        return waitingSessions.isEmpty();
+    }
+
+    void startRequested(MassCancel massCancel) {
+        if (!massCancel.runStep()) {
+            ReferenceSession session = addWaiting(massCancel);
+            if (reporter.rules.version() > 1 && session.unfinishedMassCancels.getFirst() != massCancel) {
+                runOldest(session, getRank(session));
+            }
+        }
+    }
+
+    /** Starts one for each selected session that has open orders. */
+    void startUnrequested(Predicate<ReferenceSession> filter, Reason reason) {
+        List<Integer> ids = reporter.findSessions(filter.and(session -> session.openOrderCount > 0));
+        for (int id : ids) {
+            MassCancel massCancel = new MassCancel(id, reporter.getSession(id).highestOrderId, reason, books, reporter);
+            if (id != ids.get(0) || !massCancel.runStep()) {
+                addWaiting(massCancel);
+            }
+        }
+    }
+
+    void runNextStep() {
+        if (!isEmpty()) {
+            runOldest(
+                    Collections.min(waitingSessions, Comparator.comparingLong(MassCancelSchedule::getRank)),
+                    ++lastRank);
+        }
+    }
+
+    private ReferenceSession addWaiting(MassCancel massCancel) {
+        ReferenceSession session = reporter.getSession(massCancel.session);
+        massCancel.rank = ++lastRank;
+        session.unfinishedMassCancels.add(massCancel);
+        waitingSessions.add(session);
+        return session;
+    }
+
+    /** In version 1 of the rules, a rank never changes. */
+    private void runOldest(ReferenceSession session, long nextRank) {
+        Deque<MassCancel> massCancels = session.unfinishedMassCancels;
+        if (massCancels.getFirst().runStep()) {
+            massCancels.removeFirst();
+        }
+        if (massCancels.isEmpty()) {
+            waitingSessions.remove(session);
+        } else if (reporter.rules.version() > 1) {
+            massCancels.getFirst().rank = nextRank;
+        }
+    }
+
+    private static long getRank(ReferenceSession session) {
+        return session.unfinishedMassCancels.getFirst().rank;
+    }
+}

@@ -1,0 +1,69 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.protocol.OrderFlags;
+
+/**
+ * Computes what an incoming order would do to the opposite side, without changing anything. The fields are the results
+ * of the last {@link #simulateSweep}.
+ */
+final class SweepPreview {
+    /** The orders reached that a mass cancel covers. The pass ends once they exceed the sweep limit. */
+    int coveredCount;
+
+    /** The other orders reached, including those that self-trade prevention would not trade with. */
+    int liveCount;
+
+    /** Whether the order would reach more of those than the sweep limit. */
+    boolean exceedsSweepLimit;
+
+    int filledQuantity;
+    long filledNotional;
+
+    private final MarketState state;
+    private final SweepPrefetcher prefetcher;
+    private final SweepMeter meter;
+
+    SweepPreview(MarketState state, SweepPrefetcher prefetcher, SweepMeter meter) {
+        this.state = state;
+        this.prefetcher = prefetcher;
+        this.meter = meter;
+    }
+
+    /** The best key of {@code oppositeSide} must be at most {@code limitKey}. */
+    void simulateSweep(Session session, int flags, int quantity, long oppositeSide, int limitKey) {
+        coveredCount = 0;
+        liveCount = 0;
+        exceedsSweepLimit = false;
+        filledQuantity = 0;
+        filledNotional = 0;
+        int selfTradeFlags = session.resolveSelfTradeFlags(flags);
+        int handle = state.levels.getFirstOrder(oppositeSide);
+        while (handle != RecordPool.NULL) {
+            prefetcher.prefetchOrders(oppositeSide, handle, coveredCount + liveCount, quantity - filledQuantity);
+            long order = state.orders.getAddress(handle);
+            handle = visitOrder(session, selfTradeFlags, quantity, order)
+                    ? state.levels.findNextOrder(oppositeSide, order, limitKey)
+                    : RecordPool.NULL;
+        }
+        meter.recordPass(coveredCount + liveCount);
+    }
+
+    /** Returns whether the sweep continues after {@code order}. */
+    private boolean visitOrder(Session session, int selfTradeFlags, int quantity, long order) {
+        if (state.findCoveringMassCancel(order) != null) {
+            return ++coveredCount <= state.rules.maxSweepOrders();
+        }
+        if (liveCount == state.rules.maxSweepOrders()) {
+            exceedsSweepLimit = true;
+            return false;
+        }
+        liveCount++;
+        if (selfTradeFlags != OrderFlags.NONE && state.getMemberId(order) == session.memberId) {
+            return (selfTradeFlags & OrderFlags.CANCEL_NEWEST) == 0;
+        }
+        int tradeQuantity = Math.min(quantity - filledQuantity, Order.getOpenQuantity(order));
+        filledQuantity += tradeQuantity;
+        filledNotional += (long) tradeQuantity * Order.getPrice(order);
+        return filledQuantity < quantity;
+    }
+}

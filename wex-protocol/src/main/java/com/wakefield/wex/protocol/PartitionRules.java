@@ -1,0 +1,45 @@
+package com.wakefield.wex.protocol;
+
+import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+
+/**
+ * The version of the matching rules and the limits that are in force at one position of a partition's journal.
+ *
+ * @param version see {@link MarketRules#VERSION}
+ * @param maxOpenOrders the limit of all sessions together
+ * @param maxSweepOrders the most resting orders that one incoming order may reach
+ */
+public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOpenOrders, int maxSweepOrders) {
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    /** Until the {@code StartDayInput}, no order can rest. */
+    public static final PartitionRules BEFORE_START_OF_DAY =
+            new PartitionRules(MarketRules.MIN_VERSION, 0, UNLIMITED, UNLIMITED);
+
+    public PartitionRules {
+        if (version < MarketRules.MIN_VERSION || version > MarketRules.VERSION) {
+            throw new IllegalStateException("journal has rulesVersion " + version + ", expected "
+                    + MarketRules.MIN_VERSION + " to " + MarketRules.VERSION);
+        }
+    }
+
+    public static PartitionRules decode(StartDayInputDecoder input) {
+        return new PartitionRules(input.rulesVersion(), input.maxOpenOrdersPerSession(), UNLIMITED, UNLIMITED);
+    }
+
+    public static PartitionRules decode(PartitionRulesInputDecoder input) {
+        return new PartitionRules(
+                input.rulesVersion(), input.maxOpenOrdersPerSession(), input.maxOpenOrders(), input.maxSweepOrders());
+    }
+
+    /** In version 1, an order trades until a step of its mass cancel removes it, and the oldest gets every step. */
+    public boolean hasImmediateMassCancels() {
+        return version >= 2;
+    }
+
+    /** In version 1, the notional limit ignores the prices of the resting orders. */
+    public boolean hasBookNotional() {
+        return version >= 2;
+    }
+}
