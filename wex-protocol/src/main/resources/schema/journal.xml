@@ -15,11 +15,6 @@
     <field name="partition" id="4" type="uint16"/>
   </sbe:message>
 
-  <sbe:message name="ListSymbolInput" id="31" description="Adds a symbol. No effect if it is already listed.">
-    <field name="symbol" id="1" type="int64"/>
-    <field name="referencePrice" id="2" type="int32"/>
-  </sbe:message>
-
   <sbe:message name="LoginInput" id="32" description="Fences lower login numbers. No effect unless it is the highest.">
     <field name="loginToken" id="1" type="int64" description="Distinguishes logins with equal numbers."/>
     <field name="session" id="2" type="int32"/>

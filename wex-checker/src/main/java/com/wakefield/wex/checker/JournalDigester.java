@@ -13,7 +13,6 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -160,8 +159,6 @@ final class JournalDigester {
         if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
             // A history that this replay was not given most likely starts at a login.
             getSession(input.decode(new LoginInputDecoder()).session()).hasher.addCheckpoint();
-        } else if (input.getType() == ListSymbolInputDecoder.TEMPLATE_ID) {
-            addFeedVerifier(input.decode(new ListSymbolInputDecoder()).symbol());
         } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
             addFeedVerifier(input.decode(new SymbolRulesInputDecoder()).symbol());
         }

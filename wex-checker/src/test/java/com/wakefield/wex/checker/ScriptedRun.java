@@ -11,7 +11,6 @@ import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -23,6 +22,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class ScriptedRun {
         journalInput(
                 new StartDayInputEncoder(),
                 input -> input.rulesVersion(MarketRules.VERSION).maxOpenOrdersPerSession(Integer.MAX_VALUE));
-        journalInput(new ListSymbolInputEncoder(), input -> input.symbol(ACME));
+        journalInput(new SymbolRulesInputEncoder(), input -> input.symbol(ACME));
         startHistory();
     }
 

@@ -17,7 +17,6 @@ import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -27,6 +26,7 @@ import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -78,7 +78,7 @@ final class MockPartition {
         appendInput(new LoginInputEncoder(), input -> input.session(SESSION).loginNumber(1));
         for (long symbol : symbols) {
             appendInput(
-                    new ListSymbolInputEncoder(), input -> input.symbol(symbol).referencePrice(100_000));
+                    new SymbolRulesInputEncoder(), input -> input.symbol(symbol).referencePrice(100_000));
             recordTrueBook(symbol);
         }
     }

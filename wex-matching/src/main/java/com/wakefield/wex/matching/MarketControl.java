@@ -14,7 +14,6 @@ import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
@@ -48,7 +47,6 @@ final class MarketControl {
         switch (input.getType()) {
             case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueNextMassCancel();
             case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(new LoginInputDecoder()));
-            case ListSymbolInputDecoder.TEMPLATE_ID -> onListSymbol(input.decode(new ListSymbolInputDecoder()));
             case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new StartDayInputDecoder()));
             case PartitionRulesInputDecoder.TEMPLATE_ID ->
                 onPartitionRules(input.decode(new PartitionRulesInputDecoder()));
@@ -76,10 +74,6 @@ final class MarketControl {
             session.loginHistory.addLogin(session.loginNumber, session.highestOrderId);
             state.setGracePeriodMs(session, input.cancelOnDisconnectMs());
         }
-    }
-
-    private void onListSymbol(ListSymbolInputDecoder input) {
-        state.findOrAddBook(input.symbol(), input.referencePrice());
     }
 
     private void onStartDay(StartDayInputDecoder input) {

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,15 +17,15 @@ import org.junit.jupiter.api.Test;
 
 class FrameTest {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[100_000]);
-    private final ListSymbolInputDecoder decoder = new ListSymbolInputDecoder();
+    private final ReferencePriceInputDecoder decoder = new ReferencePriceInputDecoder();
 
     @Test
     void shouldDecodeAFrameLongerThanSixteenBitsAtAnOffset() {
-        Frame.encode(new ListSymbolInputEncoder(), buffer, 3, 70_000).symbol(42);
+        Frame.encode(new ReferencePriceInputEncoder(), buffer, 3, 70_000).symbol(42);
 
         Frame frame = new Frame().wrap(buffer, 3);
 
-        assertThat(frame.getType()).isEqualTo(ListSymbolInputDecoder.TEMPLATE_ID);
+        assertThat(frame.getType()).isEqualTo(ReferencePriceInputDecoder.TEMPLATE_ID);
         assertThat(frame.decode(decoder).symbol()).isEqualTo(42);
         assertThat(frame.getPayloadOffset(decoder)).isEqualTo(3 + Frame.HEADER_LENGTH + decoder.sbeBlockLength());
         assertThat(frame.getPayloadLength(decoder)).isEqualTo(70_000);
@@ -38,7 +38,7 @@ class FrameTest {
 
     @Test
     void shouldRefuseAFrameShorterThanItsBlock() {
-        Frame.encode(new ListSymbolInputEncoder(), buffer, 0, -1);
+        Frame.encode(new ReferencePriceInputEncoder(), buffer, 0, -1);
 
         assertThatThrownBy(() -> new Frame().wrap(buffer, 0).decode(decoder))
                 .isInstanceOf(ProtocolException.class)
@@ -47,7 +47,7 @@ class FrameTest {
 
     @Test
     void shouldReplaceControlCharactersInPayloadText() {
-        Frame.encode(new ListSymbolInputEncoder(), buffer, 0, 3);
+        Frame.encode(new ReferencePriceInputEncoder(), buffer, 0, 3);
         Frame frame = new Frame().wrap(buffer, 0);
         buffer.putStringWithoutLengthUtf8(frame.getPayloadOffset(decoder), "a\nb");
 

@@ -3,7 +3,7 @@ package com.wakefield.wex.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -33,12 +33,12 @@ class LogRecordTest {
     @Test
     void shouldPassEachInputWithTheTimestampOfItsEntry() {
         LogRecord entry = writeHeader(20);
-        bytes.put(Frame.allocate(new ListSymbolInputEncoder()).byteArray());
+        bytes.put(Frame.allocate(new ReferencePriceInputEncoder()).byteArray());
         bytes.put(Frame.allocate(new ContinueInputEncoder()).byteArray());
 
         entry.forEachInput(new Frame(), this::recordInput);
 
-        assertThat(inputs).containsExactly("type 31 at 33", "type 34 at 33");
+        assertThat(inputs).containsExactly("type 47 at 33", "type 34 at 33");
     }
 
     @Test

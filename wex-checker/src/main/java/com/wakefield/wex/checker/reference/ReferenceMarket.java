@@ -14,7 +14,6 @@ import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
@@ -58,7 +57,6 @@ final class ReferenceMarket {
         this.massCancels = new MassCancelSchedule(reporter, books);
         addHandler(new StartDayInputDecoder(), this::startDay);
         addHandler(new PartitionRulesInputDecoder(), rules -> changeRules(PartitionRules.decode(rules)));
-        addHandler(new ListSymbolInputDecoder(), listing -> listSymbol(listing.symbol(), listing.referencePrice()));
         addHandler(
                 new SymbolRulesInputDecoder(),
                 rules -> listSymbol(rules.symbol(), rules.referencePrice()).collarBasisPoints =

@@ -13,7 +13,6 @@ import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
@@ -46,10 +45,6 @@ record ControlInputText(int session, long symbol, String text) {
                                 + " max_order_quantity=" + rules.maxOrderQuantity()
                                 + " max_order_notional=" + MembersFile.formatNotional(rules.maxOrderNotional())
                                 + " self_trade_prevention=" + EnumNames.format(rules.selfTradePrevention()));
-            }
-            case ListSymbolInputDecoder.TEMPLATE_ID -> {
-                ListSymbolInputDecoder listing = input.decode(new ListSymbolInputDecoder());
-                yield describeListing(listing.symbol(), listing.referencePrice(), 0);
             }
             case SymbolRulesInputDecoder.TEMPLATE_ID -> {
                 SymbolRulesInputDecoder listing = input.decode(new SymbolRulesInputDecoder());

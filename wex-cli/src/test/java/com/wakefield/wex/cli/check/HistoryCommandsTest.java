@@ -10,7 +10,6 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -19,6 +18,7 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -52,7 +52,7 @@ class HistoryCommandsTest {
         applyInput(
                 new StartDayInputEncoder(),
                 input -> input.rulesVersion(MarketRules.VERSION).maxOpenOrdersPerSession(9));
-        applyInput(new ListSymbolInputEncoder(), input -> input.symbol(SYMBOL));
+        applyInput(new SymbolRulesInputEncoder(), input -> input.symbol(SYMBOL));
         applyInput(new LoginInputEncoder(), input -> input.session(SESSION).loginNumber(1));
         sendRequest(
                 SESSION,

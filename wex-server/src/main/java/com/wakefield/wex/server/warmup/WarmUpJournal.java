@@ -12,7 +12,6 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -23,6 +22,7 @@ import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
@@ -66,7 +66,7 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
                 .rulesVersion(MarketRules.VERSION);
         appendInput(new LoginInputEncoder()).session(SESSION).loginNumber(1);
         for (Listing listing : config.listings()) {
-            appendInput(new ListSymbolInputEncoder())
+            appendInput(new SymbolRulesInputEncoder())
                     .symbol(Symbols.encode(listing.symbol()))
                     .referencePrice(listing.referencePrice());
         }

@@ -6,12 +6,12 @@ import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
-import com.wakefield.wex.protocol.codec.ListSymbolInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 
 /** Encodes journal inputs for a handler. Symbols and sessions are numbered from 1. Requests allocate nothing. */
@@ -31,7 +31,7 @@ final class InputSource {
         startDay.tradingDay(20_270_108).rulesVersion(MarketRules.VERSION).maxOpenOrdersPerSession(Integer.MAX_VALUE);
         engine.onInput(0, frame);
 
-        ListSymbolInputEncoder listSymbol = new ListSymbolInputEncoder();
+        SymbolRulesInputEncoder listSymbol = new SymbolRulesInputEncoder();
         frame.wrap(Frame.allocate(listSymbol), 0);
         for (int symbol = 1; symbol <= symbolCount; symbol++) {
             listSymbol.symbol(symbol);
