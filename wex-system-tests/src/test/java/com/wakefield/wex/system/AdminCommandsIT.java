@@ -78,7 +78,7 @@ class AdminCommandsIT extends SystemTestBase {
         runAdmin("halt ZETA");
         runAdmin("kill-switch member-2");
         runAdmin("close");
-        runAdmin("next-day 2999-01-02 --partitions 1");
+        runAdmin("next-day 2999-01-02 --confirm --partitions 1");
         runAdmin("next-day 2999-01-02 --partitions 1");
         runAdmin("open");
 

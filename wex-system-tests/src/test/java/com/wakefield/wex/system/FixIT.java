@@ -140,7 +140,7 @@ class FixIT extends SystemTestBase {
             assertThat(member.getRejectsAndResets()).isEmpty();
         }
 
-        runWex("admin next-day 2999-01-01 --dir D");
+        runWex("admin next-day 2999-01-01 --confirm --dir D");
         runWex("admin open --dir D");
         IoUtil.delete(workingDirectory.resolve("fix-store").toFile(), false);
 

@@ -38,7 +38,7 @@ class TwoTradingDaysIT extends SystemTestBase {
         long firstDayTradeCount = closeMarket();
         String firstDayOutputs = finishLoad();
 
-        runWex("admin next-day 2999-01-02 --dir D --partitions 2" + allocatePorts());
+        runWex("admin next-day 2999-01-02 --confirm --dir D --partitions 2" + allocatePorts());
         assertRebalanced();
         startWex("order enter --dir D --session 10 buy 1 NEWCO 5").expectFailure("market-closed");
         runWex("admin open --dir D");

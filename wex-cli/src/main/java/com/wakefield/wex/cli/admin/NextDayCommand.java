@@ -2,12 +2,12 @@ package com.wakefield.wex.cli.admin;
 
 import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.wakefield.wex.admin.ConfigOperations;
 import com.wakefield.wex.cli.maintenance.TopologyCommand;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterFile;
-import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
@@ -15,7 +15,9 @@ import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.StartOfDayFile;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.protocol.ReservedCommandIds;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -36,11 +38,17 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         description = {
             "After the close, starts a new day: empty journals, fresh IDs, and symbols rebalanced from the measured load.",
-            "The market stays closed until 'wex admin open'. D/days/DAY keeps the previous day."
+            "The market stays closed until 'wex admin open'. D/days/DAY keeps the previous day.",
+            "If the current day has had no orders, DAY may be earlier, which corrects a wrong date."
         })
 final class NextDayCommand extends TopologyCommand {
     @Parameters(paramLabel = "DAY", description = "YYYY-MM-DD or YYYYMMDD.")
     private String dayText;
+
+    @Option(
+            names = "--confirm",
+            description = "Accepts a jump of more than " + NextDateRules.MAX_UNCONFIRMED_JUMP_DAYS + " days.")
+    private boolean confirmed;
 
     @Option(
             names = "--partitions",
@@ -70,26 +78,50 @@ final class NextDayCommand extends TopologyCommand {
     protected void runCommand(AdminClient client) throws IOException, InterruptedException {
         int tradingDay = parseDay();
         ClusterConfig config = client.getConfig();
-        if (tradingDay > config.tradingDay()) {
+        List<NodeConfig> readyNodes = findReadyNodes(client, config.nodes());
+        if (tradingDay != config.tradingDay()) {
             publishDay(client, tradingDay);
-        } else if (tradingDay < config.tradingDay()
-                || !Set.copyOf(planNodes(config)).equals(Set.copyOf(config.nodes()))) {
+        } else if (!Set.copyOf(planNodes(config)).equals(Set.copyOf(config.nodes()))) {
             throw new IllegalArgumentException(
                     "trading day " + config.tradingDay() + " has already started, with " + config.getPartitionCount()
                             + " partitions and " + config.getFixShardCount() + " FIX shards; DAY must be later");
         }
-        waitForNodes(client);
+        List<NodeConfig> addedNodes = tradingDay == config.tradingDay()
+                ? findNodesOfStoppedSets(client)
+                : client.getConfig().nodes().stream()
+                        .filter(node -> !config.nodes().contains(node))
+                        .toList();
+        waitForNodes(client, readyNodes, addedNodes);
         journalCommands(client, List.of());
+    }
+
+    /** Checks the date and exports the trades. Returns the latest day that had orders. */
+    private int exportDay(AdminClient client, Map<NodeConfig, PartitionStatus> statuses, int tradingDay)
+            throws IOException {
+        TradeExport export = new TradeExport(client, statuses);
+        int lastTradedDay = TradedDays.findLastTradedDay(client, statuses);
+        new NextDateRules(client.getConfig().tradingDay(), lastTradedDay).requireValid(tradingDay, confirmed);
+        export.writeFile(this::printProgress);
+        return lastTradedDay;
     }
 
     private void publishDay(AdminClient client, int tradingDay) throws IOException {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
-        Map<NodeConfig, PartitionStatus> statuses = new Primaries(client).waitForSettledStatuses();
-        Path tradesFile = new TradeExport(client, statuses).writeFile(this::printProgress);
+        Primaries primaries = new Primaries(client);
+        exportDay(client, primaries.waitForSettledStatuses(), tradingDay);
+        Primaries.requireAll(primaries.callPrimaries(
+                MarketOperations.EXECUTE,
+                new MarketOperations.Command(
+                        ReservedCommandIds.END_OF_DAY, client.getConfig().tradingDay(), "end of day", 0, List.of())));
+        // Until now, another operator could have opened the market again.
+        Map<NodeConfig, PartitionStatus> statuses = primaries.waitForSettledStatuses();
+        int lastTradedDay = exportDay(client, statuses, tradingDay);
+        Path dayDirectory =
+                client.getDirectory().getPastDayDirectory(client.getConfig().tradingDay());
         StringWriter auditTrail = new StringWriter();
         AuditCommand.printAuditTrail(client, new PrintWriter(auditTrail));
-        TextFiles.write(tradesFile.resolveSibling("audit.txt"), auditTrail.toString());
+        TextFiles.write(dayDirectory.resolve("audit.txt"), auditTrail.toString());
 
         Publication publication = client.publishConfig(draft -> {
             ClusterConfig config = draft.loadConfig();
@@ -99,6 +131,7 @@ final class NextDayCommand extends TopologyCommand {
             StartOfDayFile.write(draft.path().resolve(StartOfDayFile.NAME), plan.listStartOfDayCommands());
             draft.clusterFile()
                     .withDay(config.day().createNextDay(tradingDay))
+                    .withLastTradedDay(lastTradedDay)
                     .withNodes(planNodes(config))
                     .write(draft.path().resolve(ClusterFile.NAME));
         });
@@ -106,16 +139,33 @@ final class NextDayCommand extends TopologyCommand {
         publication.requireComplete();
     }
 
-    /** Running nodes move to the new day by themselves. The others were down, or belong to added partitions. */
-    private void waitForNodes(AdminClient client) throws InterruptedException {
-        NodeReplies<ConfigFiles> probes = client.callNodes(
-                client.getConfig().nodes(), ConfigOperations.READ, new ConfigOperations.Revision(Long.MAX_VALUE));
-        if (!probes.failures().isEmpty()) {
-            startNodes(
-                    client,
-                    probes.failures().keySet().stream().map(NodeConfig::name).toList());
+    /** Running nodes move to the new day by themselves. A node that is down joins whenever it is started. */
+    private void waitForNodes(AdminClient client, List<NodeConfig> readyNodes, List<NodeConfig> addedNodes)
+            throws InterruptedException {
+        if (!addedNodes.isEmpty()) {
+            startNodes(client, addedNodes.stream().map(NodeConfig::name).toList());
         }
-        waitUntilReady(client, List.copyOf(probes.replies().keySet()));
+        waitUntilReady(
+                client,
+                client.getConfig().nodes().stream()
+                        .filter(node -> readyNodes.contains(node) || addedNodes.contains(node))
+                        .toList());
+    }
+
+    /** Returns the nodes of the replica sets that an interrupted command may have added without starting them. */
+    private static List<NodeConfig> findNodesOfStoppedSets(AdminClient client) {
+        ClusterConfig config = client.getConfig();
+        Set<String> runningSetNames = client
+                .callNodes(config.nodes(), ConfigOperations.READ, new ConfigOperations.Revision(Long.MAX_VALUE))
+                .replies()
+                .keySet()
+                .stream()
+                .map(config::getReplicaSetName)
+                .collect(toSet());
+        return config.nodes().stream()
+                .filter(node -> !config.getReplicaSetName(node).isEmpty()
+                        && !runningSetNames.contains(config.getReplicaSetName(node)))
+                .toList();
     }
 
     private List<NodeConfig> planNodes(ClusterConfig config) {

@@ -25,6 +25,10 @@ public abstract class TopologyCommand extends AdminSubcommand {
                 .requireComplete();
     }
 
+    protected static List<NodeConfig> findReadyNodes(AdminClient client, List<NodeConfig> nodes) {
+        return new NodeControl(client).findNodes(nodes, MaintenanceOperations.NodeState::ready);
+    }
+
     /** Waits until {@code nodes} are ready, on whichever host they run. */
     protected final void waitUntilReady(AdminClient client, List<NodeConfig> nodes) throws InterruptedException {
         new NodeControl(client)
