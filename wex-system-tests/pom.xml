@@ -70,6 +70,7 @@
           <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
+            <slf4j.provider>org.slf4j.simple.SimpleServiceProvider</slf4j.provider>
             <org.slf4j.simpleLogger.log.quickfix>error</org.slf4j.simpleLogger.log.quickfix>
             <wex.launcher>${project.basedir}/../wex-cli/target/dist/bin/wex</wex.launcher>
             <wex.archive>${wex.archive}</wex.archive>

@@ -4,6 +4,7 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.log.ProcessLog;
 import com.wakefield.wex.transport.RestartRequiredException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ public final class NodeServer {
      * process.
      */
     public void run() {
+        ProcessLog.startWriterThread();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopAndWait, "shutdown"));
         try {
@@ -45,6 +47,7 @@ public final class NodeServer {
         } catch (IOException | RuntimeException | Error e) {
             haltProcess(e);
         }
+        ProcessLog.flush();
         closed.complete(true);
     }
 
@@ -81,6 +84,7 @@ public final class NodeServer {
     private static void haltProcess(Throwable failure) {
         try {
             LOG.error("{}{}", FATAL_ERROR_PREFIX, Objects.toString(failure.getMessage(), failure.toString()), failure);
+            ProcessLog.flush();
         } finally {
             Runtime.getRuntime()
                     .halt(failure instanceof RestartRequiredException ? MaintenanceOperations.RESTART_EXIT_STATUS : 1);

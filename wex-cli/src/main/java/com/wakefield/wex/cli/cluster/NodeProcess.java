@@ -8,6 +8,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.CpuPlan;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.NodeServer;
+import com.wakefield.wex.server.log.ProcessLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -31,6 +32,8 @@ public final class NodeProcess {
         Files.createDirectories(logFile.getParent());
         builder.command().addAll(List.of("--dir", directory.path().toString(), "--name", node.name()));
         builder.environment().put("WEX_NODE_KIND", EnumNames.format(node.kind()));
+        builder.environment()
+                .put(ProcessLog.FILE_VARIABLE, logFile.toAbsolutePath().toString());
         int cpuCount = Runtime.getRuntime().availableProcessors();
         if (node.isOnLoopback() && CpuPlan.isOversubscribed(directory.getNodes(), node.host(), cpuCount)) {
             builder.environment().put("WEX_OVERSUBSCRIBED", "1");
@@ -78,7 +81,8 @@ public final class NodeProcess {
 
     private String readExitCause() {
         try (InputStream log = Files.newInputStream(logFile)) {
-            log.skipNBytes(logStartOffset);
+            // A shorter file has been rotated.
+            log.skipNBytes(Files.size(logFile) < logStartOffset ? 0 : logStartOffset);
             List<String> lines = new String(log.readAllBytes(), UTF_8).lines().toList();
             for (String line : lines) {
                 int prefixIndex = line.indexOf(NodeServer.FATAL_ERROR_PREFIX);

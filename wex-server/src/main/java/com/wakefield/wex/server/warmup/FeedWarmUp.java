@@ -65,7 +65,7 @@ public final class FeedWarmUp {
      * @return the number of books that the private subscribers received
      */
     public static long run(Path directory, ClusterConfig realConfig) {
-        return PrivateCluster.runSilently(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
+        return PrivateCluster.runWithoutLogging(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
     }
 
     /** Returns whether {@code node} is a publisher that restarts while no other one of its partition is listening. */

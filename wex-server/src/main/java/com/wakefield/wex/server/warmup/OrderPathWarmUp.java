@@ -73,7 +73,7 @@ public final class OrderPathWarmUp {
      */
     public static long run(
             Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
-        return PrivateCluster.runSilently(
+        return PrivateCluster.runWithoutLogging(
                 directory, () -> new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor).runRounds());
     }
 

@@ -1,15 +1,12 @@
 package com.wakefield.wex.server.warmup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
-import java.io.OutputStream;
-import java.io.PrintStream;
+import com.wakefield.wex.server.log.ProcessLog;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -53,14 +50,11 @@ final class PrivateCluster {
     /**
      * Returns the result of {@code warmUp}. Discards its log output, and deletes {@code directory} before and after.
      */
-    static long runSilently(Path directory, LongSupplier warmUp) {
-        PrintStream log = System.err;
-        System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+    static long runWithoutLogging(Path directory, LongSupplier warmUp) {
         IoUtil.delete(directory.toFile(), false);
         try {
-            return warmUp.getAsLong();
+            return ProcessLog.runMuted(warmUp);
         } finally {
-            System.setErr(log);
             IoUtil.delete(directory.toFile(), true);
         }
     }
