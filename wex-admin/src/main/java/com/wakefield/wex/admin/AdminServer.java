@@ -60,6 +60,11 @@ public final class AdminServer implements Acceptor {
     }
 
     @Override
+    public boolean isolatesExceptions() {
+        return true;
+    }
+
+    @Override
     public ConnectionHandler accept(Connection connection, String username) {
         return new Caller(username, requireNonNull(findPassword(username))).channel;
     }

@@ -14,6 +14,14 @@ public interface Acceptor {
         return ProtocolVersion.CURRENT;
     }
 
+    /**
+     * Returns whether a handler's exception closes only its connection. Otherwise it stops the node, as it must where
+     * handlers change replicated state.
+     */
+    default boolean isolatesExceptions() {
+        return false;
+    }
+
     /** Returns the handler of a connection that has authenticated as {@code username}. */
     ConnectionHandler accept(Connection connection, String username);
 }

@@ -19,6 +19,10 @@ public interface Network {
     /**
      * Passes each socket accepted on {@code endpoint} to {@code acceptor}, which must set its handler or close it.
      *
+     * <p>An exception of {@code acceptor} or of the handler is logged and fails only that socket, unless it is a
+     * {@link FatalException} or a disk's {@code UncheckedIOException}. A simulated network propagates them all, so that
+     * tests find them.
+     *
      * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
      */
     Listener listen(Endpoint endpoint, Consumer<Socket> acceptor);

@@ -23,10 +23,13 @@ public interface Socket {
     /** Returns the number of bytes written, which is 0 if the send buffer is full. */
     int write(ByteBuffer source) throws IOException;
 
-    /** Returns whether the TCP handshake of an outgoing connection is still in progress. */
+    /** Returns whether the name lookup or TCP handshake of an outgoing connection is still in progress. */
     default boolean isConnecting() {
         return false;
     }
+
+    /** Makes every exception of this accepted socket's handler stop the event loop; see {@link Network#listen}. */
+    default void propagateExceptions() {}
 
     void close();
 }

@@ -9,8 +9,11 @@ import java.util.function.BiConsumer;
  * the newest, so idle connections cannot lock out a client that authenticates promptly.
  */
 public final class UnauthenticatedConnections<C> {
-    /** Above the number of member sessions, which may all reconnect to one gateway at once. */
-    public static final int MAX_COUNT = 4096;
+    /**
+     * Above the number of member sessions, which may all reconnect to one gateway at once. It is lower if the process
+     * has few descriptors, so that idle connections to several ports cannot use them up.
+     */
+    public static final int MAX_COUNT = (int) Math.min(4096, DescriptorBudget.PROCESS.getSocketLimit() / 8);
 
     private final Set<C> connections = new LinkedHashSet<>();
     private final BiConsumer<C, String> disconnectAction;

@@ -1,14 +1,14 @@
 package com.wakefield.wex.transport.system;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -28,21 +28,22 @@ final class NioListener implements Network.Listener {
 
     /** Bounds the time that a reconnection storm takes from established connections in each iteration. */
     private static final int MAX_ACCEPTS_PER_POLL = 4;
-    /** Left for journal segments, snapshots and outgoing connections: a node that cannot open a file stops. */
-    private static final int RESERVED_FILE_DESCRIPTOR_COUNT = 256;
 
-    private static final long MAX_SOCKET_COUNT = computeMaxSocketCount();
     private static final long RETRY_DELAY_MS = 100;
-    private static final long WARNING_INTERVAL_NS = SECONDS.toNanos(10);
 
     private final Selector selector;
     private final Queue<Runnable> pacedTasks;
     private final Consumer<Socket> acceptor;
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
-    private long nextWarningNs = System.nanoTime();
+    private final DescriptorBudget.Share descriptors = DescriptorBudget.PROCESS.createShare();
 
-    NioListener(Selector selector, Queue<Runnable> pacedTasks, Endpoint requestedEndpoint, Consumer<Socket> acceptor)
+    NioListener(
+            Selector selector,
+            Queue<Runnable> pacedTasks,
+            Endpoint requestedEndpoint,
+            InetAddress address,
+            Consumer<Socket> acceptor)
             throws IOException {
         this.selector = selector;
         this.pacedTasks = pacedTasks;
@@ -50,7 +51,7 @@ final class NioListener implements Network.Listener {
         this.channel = ServerSocketChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true)
-                    .bind(NioNetwork.resolve(requestedEndpoint), BACKLOG)
+                    .bind(new InetSocketAddress(address, requestedEndpoint.port()), BACKLOG)
                     .configureBlocking(false)
                     .register(selector, SelectionKey.OP_ACCEPT, (Runnable) this::acceptSockets);
         } catch (IOException e) {
@@ -86,15 +87,16 @@ final class NioListener implements Network.Listener {
     }
 
     private void registerOrRefuse(SocketChannel accepted) throws IOException {
-        if (selector.keys().size() >= MAX_SOCKET_COUNT) {
+        if (!descriptors.tryAcquire()) {
             accepted.close();
-            logFailure("the open file limit (ulimit -n) allows only " + MAX_SOCKET_COUNT + " sockets");
+            logFailure("the open file limit (ulimit -n) allows only " + DescriptorBudget.PROCESS.getSocketLimit()
+                    + " sockets on all ports");
             return;
         }
         NioSocket socket = new NioSocket();
+        socket.initializeAccepted(pacedTasks, descriptors);
         socket.register(selector, accepted);
-        socket.enablePacing(pacedTasks);
-        acceptor.accept(socket);
+        socket.runIsolated(() -> acceptor.accept(socket));
     }
 
     /** A connection that cannot be accepted stays in the backlog, so the selector would otherwise never block. */
@@ -109,17 +111,6 @@ final class NioListener implements Network.Listener {
     }
 
     private void logFailure(String cause) {
-        long nowNs = System.nanoTime();
-        if (nowNs - nextWarningNs >= 0) {
-            nextWarningNs = nowNs + WARNING_INTERVAL_NS;
-            LOG.warn("cannot accept a connection on {}: {}", endpoint, cause);
-        }
-    }
-
-    private static long computeMaxSocketCount() {
-        long fileLimit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount()
-                : -1;
-        return fileLimit < 0 ? Long.MAX_VALUE : Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_DESCRIPTOR_COUNT);
+        LOG.warn("cannot accept a connection on {}: {}", endpoint, cause);
     }
 }

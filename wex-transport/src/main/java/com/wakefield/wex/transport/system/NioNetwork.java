@@ -6,24 +6,33 @@ import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 
 /** TCP through a {@link Selector}. */
 final class NioNetwork implements Network {
     private static final long NANOS_PER_MILLI = 1_000_000;
+    /** A wait may overrun by a tenth, which spares all but the short ones the {@link WakeUpTimer}. */
+    private static final int TIMEOUT_TO_SLACK_RATIO = 10;
+
     /** Bounds the time that simultaneous logins or logouts take from established connections in each iteration. */
     private static final int MAX_PACED_TASKS_PER_POLL = 8;
 
     private final Selector selector;
-    private final ArrayDeque<NioSocket> failedSockets = new ArrayDeque<>();
+    private final HostResolver resolver;
+    private final WakeUpTimer wakeUpTimer = new WakeUpTimer(this::wakeUp);
+    private final Queue<Runnable> connectTasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Runnable> pacedTasks = new ArrayDeque<>();
 
-    NioNetwork() {
+    NioNetwork(HostResolver resolver) {
+        this.resolver = resolver;
         try {
             selector = Selector.open();
         } catch (IOException e) {
@@ -34,36 +43,46 @@ final class NioNetwork implements Network {
     @Override
     public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
         try {
-            return new NioListener(selector, pacedTasks, endpoint, acceptor);
+            InetAddress address = resolver.resolveHost(endpoint.host()).join();
+            return new NioListener(selector, pacedTasks, endpoint, address, acceptor);
+        } catch (CompletionException e) {
+            throw new UncheckedIOException("cannot listen on " + endpoint + ": unknown host", new IOException(e));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot listen on " + endpoint + ": " + e.getMessage(), e);
         }
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // startConnect reads the outcome.
     public Socket connect(Endpoint endpoint) {
         NioSocket socket = new NioSocket();
-        if (!socket.connect(selector, endpoint)) {
-            failedSockets.add(socket);
+        CompletableFuture<InetAddress> lookup = resolver.resolveHost(endpoint.host());
+        if (lookup.isDone()) {
+            startConnect(socket, lookup, endpoint.port());
+        } else {
+            lookup.whenComplete((address, failure) -> {
+                connectTasks.add(() -> startConnect(socket, lookup, endpoint.port()));
+                wakeUp();
+            });
         }
         return socket;
     }
 
     @Override
     public int poll(long timeoutNs) {
-        int failedCount = failedSockets.size();
-        for (int index = 0; index < failedCount; index++) {
-            failedSockets.remove().reportFailure();
+        int connectCount = connectTasks.isEmpty() ? 0 : connectTasks.size();
+        for (int index = 0; index < connectCount; index++) {
+            connectTasks.remove().run();
         }
         int taskCount = Math.min(pacedTasks.size(), MAX_PACED_TASKS_PER_POLL);
         for (int index = 0; index < taskCount; index++) {
             pacedTasks.remove().run();
         }
         try {
-            if (timeoutNs == 0 || failedCount + taskCount > 0) {
-                return failedCount + taskCount + selector.selectNow(NioNetwork::dispatchKey);
+            if (timeoutNs == 0 || connectCount + taskCount > 0) {
+                return connectCount + taskCount + selector.selectNow(NioNetwork::dispatchKey);
             }
-            return selector.select(NioNetwork::dispatchKey, (timeoutNs - 1) / NANOS_PER_MILLI + 1);
+            return selectWithin(timeoutNs);
         } catch (IOException e) {
             throw new UncheckedIOException("select failed", e);
         }
@@ -75,6 +94,7 @@ final class NioNetwork implements Network {
     }
 
     void close() {
+        wakeUpTimer.close();
         if (selector.isOpen()) {
             selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
             CloseHelper.quietClose(selector);
@@ -85,7 +105,22 @@ final class NioNetwork implements Network {
         ((Runnable) key.attachment()).run();
     }
 
-    static InetSocketAddress resolve(Endpoint endpoint) throws IOException {
-        return new InetSocketAddress(InetAddress.getByName(endpoint.host()), endpoint.port());
+    private int selectWithin(long timeoutNs) throws IOException {
+        long timeoutMs = (timeoutNs - 1) / NANOS_PER_MILLI + 1;
+        if (timeoutMs * NANOS_PER_MILLI - timeoutNs <= timeoutNs / TIMEOUT_TO_SLACK_RATIO) {
+            return selector.select(NioNetwork::dispatchKey, timeoutMs);
+        }
+        wakeUpTimer.schedule(timeoutNs);
+        try {
+            return selector.select(NioNetwork::dispatchKey, timeoutMs);
+        } finally {
+            wakeUpTimer.cancel();
+        }
+    }
+
+    private void startConnect(NioSocket socket, CompletableFuture<InetAddress> lookup, int port) {
+        if (!socket.connect(selector, lookup, port)) {
+            connectTasks.add(socket::reportFailure);
+        }
     }
 }

@@ -2,9 +2,13 @@ package com.wakefield.wex.transport.system;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.DescriptorBudget;
+import com.wakefield.wex.transport.FatalException;
+import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -12,35 +16,50 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A connected or connecting socket of a {@link NioNetwork}. */
 final class NioSocket implements Socket {
+    private static final Logger LOG = LoggerFactory.getLogger(NioSocket.class);
+
     /** A client's first two writes are its authentication and its login. */
     private static final int PACED_READ_COUNT = 2;
 
+    private final Runnable selectionCallback = this::onSelected;
     private @Nullable SelectionKey key;
     private @Nullable Handler handler;
-    private @Nullable IOException connectFailure;
+    private @Nullable IOException failure;
     private int interestOps = SelectionKey.OP_READ;
     private @Nullable Queue<Runnable> pacedTasks;
     private int remainingPacedReadCount;
+    private DescriptorBudget.@Nullable Share descriptors;
+    private boolean isolated;
     private boolean readQueued;
-    private boolean closeQueued;
+    private boolean closed;
 
-    /** Starts to connect, and returns false if that failed immediately. */
-    boolean connect(Selector selector, Endpoint endpoint) {
+    /** Starts to connect to the result of the finished {@code lookup}, and returns false if that failed immediately. */
+    boolean connect(Selector selector, CompletableFuture<InetAddress> lookup, int port) {
+        if (closed) {
+            return true;
+        }
         try {
-            InetSocketAddress address = NioNetwork.resolve(endpoint);
+            InetSocketAddress address = new InetSocketAddress(lookup.join(), port);
             SocketChannel channel = SocketChannel.open();
             SelectionKey registeredKey = register(selector, channel);
             if (!channel.connect(address)) {
                 registeredKey.interestOps(SelectionKey.OP_CONNECT);
             }
             return true;
+        } catch (CompletionException e) {
+            failure = new IOException("unknown host", e);
+            return false;
         } catch (IOException e) {
-            connectFailure = e;
+            failure = e;
             return false;
         }
     }
@@ -48,18 +67,49 @@ final class NioSocket implements Socket {
     SelectionKey register(Selector selector, SocketChannel channel) throws IOException {
         try {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
-            key = channel.register(selector, interestOps, (Runnable) this::onSelected);
+            key = channel.register(selector, interestOps, (Runnable) () -> runIsolated(selectionCallback));
             return key;
         } catch (IOException e) {
             CloseHelper.quietClose(channel);
+            closeChannel();
             throw e;
         }
     }
 
-    /** Makes the first reads and the close, which cost far more than other reads, wait in {@code queue}. */
-    void enablePacing(Queue<Runnable> queue) {
+    /**
+     * Makes the first reads and the close, which cost far more than other reads, wait in {@code queue}. The close
+     * releases one descriptor of {@code share}.
+     */
+    void initializeAccepted(Queue<Runnable> queue, DescriptorBudget.Share share) {
+        descriptors = share;
+        isolated = true;
         pacedTasks = queue;
         remainingPacedReadCount = PACED_READ_COUNT;
+    }
+
+    /** Runs a callback of this socket. See {@link Network#listen} for its exceptions. */
+    void runIsolated(Runnable callback) {
+        try {
+            callback.run();
+        } catch (FatalException | UncheckedIOException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            if (!isolated) {
+                throw e;
+            }
+            LOG.error("closing a connection after an unexpected exception", e);
+            if (failure == null && handler != null && !closed) {
+                // The owner then releases its state as for any broken connection.
+                failure = new IOException("internal error", e);
+                runIsolated(handler::onReadable);
+            }
+            close();
+        }
+    }
+
+    @Override
+    public void propagateExceptions() {
+        isolated = false;
     }
 
     private void runQueuedRead() {
@@ -71,7 +121,9 @@ final class NioSocket implements Socket {
     }
 
     void reportFailure() {
-        requireNonNull(handler).onReadable();
+        if (!closed) {
+            requireNonNull(handler).onReadable();
+        }
     }
 
     @Override
@@ -81,7 +133,7 @@ final class NioSocket implements Socket {
 
     @Override
     public void setInterest(boolean readable, boolean writable) {
-        if (closeQueued) {
+        if (closed) {
             return;
         }
         interestOps = (readable ? SelectionKey.OP_READ : 0) | (writable ? SelectionKey.OP_WRITE : 0);
@@ -90,27 +142,27 @@ final class NioSocket implements Socket {
 
     @Override
     public int read(ByteBuffer destination) throws IOException {
-        return getChannel().read(destination);
+        return isConnecting() ? 0 : getChannel().read(destination);
     }
 
     @Override
     public int write(ByteBuffer source) throws IOException {
-        SocketChannel channel = getChannel();
-        return channel.isConnectionPending() ? 0 : channel.write(source);
+        return isConnecting() ? 0 : getChannel().write(source);
     }
 
     @Override
     public boolean isConnecting() {
-        return key != null && ((SocketChannel) key.channel()).isConnectionPending();
+        return failure == null && (key == null || ((SocketChannel) key.channel()).isConnectionPending());
     }
 
     @Override
     public void close() {
         if (pacedTasks == null) {
+            closed = true;
             closeChannel();
-        } else if (!closeQueued) {
+        } else if (!closed) {
             setInterest(false, false);
-            closeQueued = true;
+            closed = true;
             pacedTasks.add(this::closeChannel);
         }
     }
@@ -118,6 +170,9 @@ final class NioSocket implements Socket {
     private void closeChannel() {
         if (key != null) {
             CloseHelper.quietClose(key.channel());
+        }
+        if (descriptors != null) {
+            descriptors.release();
         }
     }
 
@@ -135,26 +190,26 @@ final class NioSocket implements Socket {
         remainingPacedReadCount--;
         readQueued = true;
         updateInterestOps();
-        requireNonNull(pacedTasks).add(this::runQueuedRead);
+        requireNonNull(pacedTasks).add(() -> runIsolated(this::runQueuedRead));
     }
 
     private SocketChannel getChannel() throws IOException {
-        if (connectFailure != null) {
-            throw connectFailure;
+        if (failure != null) {
+            throw failure;
         }
         return (SocketChannel) requireNonNull(key).channel();
     }
 
     private void onSelected() {
         SelectionKey selectedKey = requireNonNull(key);
-        int readyOps = selectedKey.isValid() && !closeQueued ? selectedKey.readyOps() : 0;
+        int readyOps = selectedKey.isValid() && !closed ? selectedKey.readyOps() : 0;
         if ((readyOps & SelectionKey.OP_CONNECT) != 0) {
             finishConnect(selectedKey);
         }
         if ((readyOps & SelectionKey.OP_READ) != 0) {
             readOrQueue();
         }
-        if ((readyOps & SelectionKey.OP_WRITE) != 0 && selectedKey.isValid() && !closeQueued) {
+        if ((readyOps & SelectionKey.OP_WRITE) != 0 && selectedKey.isValid() && !closed) {
             requireNonNull(handler).onWritable();
         }
     }
@@ -165,7 +220,7 @@ final class NioSocket implements Socket {
                 selectedKey.interestOps(interestOps);
             }
         } catch (IOException e) {
-            connectFailure = e;
+            failure = e;
             reportFailure();
         }
     }

@@ -19,7 +19,7 @@ public final class SystemPlatform implements Platform {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
     private final Clock clock = new SystemClock();
-    private final NioNetwork nioNetwork = new NioNetwork();
+    private final NioNetwork nioNetwork = new NioNetwork(HostResolver.SYSTEM);
     private final Network network;
     private final SecureRandom random = new SecureRandom();
     private final List<ExecutorService> executors = new ArrayList<>();
