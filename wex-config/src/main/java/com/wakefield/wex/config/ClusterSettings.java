@@ -30,7 +30,7 @@ public record ClusterSettings(
     private static final int MAX_FEED_INTERVAL_MS = 250;
 
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
-            false,
+            true,
             ReplyPolicy.ONE_BACKUP,
             1L << 30,
             4_000_000,

@@ -40,13 +40,15 @@ final class TestExchange implements AutoCloseable {
     /** The drop copy of the member of session 1. */
     static final int DROP_COPY_SESSION = 5;
 
-    private static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
+    /** So small that replays and lagging backups read from the disk. */
+    private static final LogSizes SMALL_LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
 
     private final Simulation simulation = new Simulation(1);
     private final ClusterConfig config;
     private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
     private final Map<NodeConfig, ManagedNode> nodes = new HashMap<>();
     private final long maxGatewayBufferedBytes;
+    private final LogSizes logSizes;
 
     TestExchange(MemberRules... members) {
         this(
@@ -57,6 +59,16 @@ final class TestExchange implements AutoCloseable {
     }
 
     TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes, MemberRules... members) {
+        this(sessionCount, settings, maxGatewayBufferedBytes, SMALL_LOG_SIZES, members);
+    }
+
+    TestExchange(
+            int sessionCount,
+            ClusterSettings settings,
+            long maxGatewayBufferedBytes,
+            LogSizes logSizes,
+            MemberRules... members) {
+        this.logSizes = logSizes;
         this.maxGatewayBufferedBytes = maxGatewayBufferedBytes;
         List<String> hosts =
                 IntStream.range(0, 8).mapToObj(index -> "host-" + index).toList();
@@ -82,7 +94,7 @@ final class TestExchange implements AutoCloseable {
         ManagedNode node = nodeConfig.kind() == NodeKind.GATEWAY
                 ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
                 : new ReplicaNode(
-                        process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, LOG_SIZES, null);
+                        process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, logSizes, null);
         process.addExitHook(node::close);
         processes.put(nodeConfig, process);
         nodes.put(nodeConfig, node);

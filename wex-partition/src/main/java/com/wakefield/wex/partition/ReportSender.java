@@ -128,7 +128,7 @@ final class ReportSender {
             return;
         }
         loading = true;
-        log.accessFiles(files -> loadFromDisk(range, files), complete -> {
+        log.readFiles(files -> loadFromDisk(range, files), false, complete -> {
             loading = false;
             if (complete) {
                 finishReplay(request, range);

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.codec.AppendAckEncoder;
 import com.wakefield.wex.protocol.codec.AppendDecoder;
 import com.wakefield.wex.protocol.codec.FollowRequestEncoder;
 import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
+import com.wakefield.wex.protocol.codec.FollowResult;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -35,6 +36,7 @@ final class BackupRole {
 
     private @Nullable Peer primary;
     private boolean reconciled;
+    private boolean awaitingDisk;
     private long recoveryPosition;
     private long primaryStoredPosition;
     private long primarySavedPosition;
@@ -64,6 +66,7 @@ final class BackupRole {
     void stopFollowing() {
         primary = null;
         reconciled = false;
+        awaitingDisk = false;
         primaryStoredPosition = 0;
         primarySavedPosition = 0;
         acknowledgedPosition = 0;
@@ -80,6 +83,9 @@ final class BackupRole {
         snapshotTransfer.poll();
         if (primary == null) {
             startFollowing();
+        } else if (awaitingDisk && storage.getSyncer().isIdle()) {
+            awaitingDisk = false;
+            sendFollowRequest(primary, true);
         } else if (reconciled) {
             state.advanceSavedPosition(Math.min(primarySavedPosition, journal.getEndPosition()));
             long storedPosition = storage.getSyncer().getStoredPosition();
@@ -98,6 +104,10 @@ final class BackupRole {
             primary = peer;
         }
         if (peer != primary || response.epoch() != state.getEpoch() || reconciled) {
+            return;
+        }
+        if (response.result() == FollowResult.TRUNCATE && !storage.getSyncer().isIdle()) {
+            awaitDisk();
             return;
         }
         switch (response.result()) {
@@ -121,10 +131,21 @@ final class BackupRole {
     void onAppend(Peer peer, Frame frame) {
         AppendDecoder append = frame.decode(appendDecoder);
         if (peer == primary && append.epoch() == state.getEpoch() && reconciled) {
-            journal.appendEntries(frame.getBuffer(), frame.getPayloadOffset(append), frame.getPayloadLength(append));
             primaryStoredPosition = append.storedPosition();
             primarySavedPosition = append.savedPosition();
+            if (!journal.appendEntries(
+                    frame.getBuffer(), frame.getPayloadOffset(append), frame.getPayloadLength(append))) {
+                LOG.warn("the disk is too slow; pausing replication at position {}", journal.getEndPosition());
+                awaitDisk();
+            }
         }
+    }
+
+    /** Ignores the primary's entries until the journal is synced, and then asks for them again. */
+    private void awaitDisk() {
+        awaitingDisk = true;
+        reconciled = false;
+        primaryStoredPosition = 0;
     }
 
     private void startFollowing() {
@@ -184,7 +205,7 @@ final class BackupRole {
             peer.getConnection().append(ackEncoder).epoch(state.getEpoch()).storedPosition(storedPosition);
             peer.getConnection().flushUnlessPaced();
         }
-        // An entry of the current epoch in both this journal and the primary's is saved, before the primary knows it.
+        // An entry of the current epoch in both this journal and another is saved, before the primary knows it.
         long sharedPosition = Math.min(storedPosition, primaryStoredPosition);
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), sharedPosition)) {
             state.advanceSavedPosition(sharedPosition);

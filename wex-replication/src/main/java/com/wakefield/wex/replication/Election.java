@@ -13,10 +13,11 @@ import com.wakefield.wex.protocol.codec.VoteRequestEncoder;
 import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.EventRecorder.Kind;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * <p>A pre-vote comes first, so that a replica that cannot win does not raise the epoch. A normal election needs one
  * other recovered replica. When two or more are recovering, any of them may have lost entries, so the election is
  * <i>cold</i>: it needs all three votes, and then a confirmation that neither voter has restarted or recovered since.
+ *
+ * <p>A vote waits until its epoch is stored, which can outlast any timeout. A candidate that has timed out therefore
+ * still counts late votes while it asks for pre-votes again.
  */
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
@@ -41,17 +45,28 @@ final class Election {
     private final PeerSet peerSet;
     private final Storage<?> storage;
     private final PrimaryRole primaryRole;
-    private final BitSet grantingPeers = new BitSet();
-
-    private @Nullable VotePhase phase;
-    private boolean cold;
-    private long nonce;
+    private @Nullable Ballot preVote;
+    private @Nullable Ballot ballot;
     private long nextAttemptNs;
     private long grantedNonce;
     private ReplicaRole roleWhenGranted = ReplicaRole.NULL_VAL;
     private long voteDeadlineNs;
     private long firstElectionNs = Long.MAX_VALUE;
     private boolean reportedLostEntries;
+
+    /** One round of requests by this replica. */
+    private static final class Ballot {
+        private final VotePhase phase;
+        private final long nonce;
+        private final boolean cold;
+        private final BitSet grantingPeers = new BitSet();
+
+        Ballot(VotePhase phase, long nonce, boolean cold) {
+            this.phase = phase;
+            this.nonce = nonce;
+            this.cold = cold;
+        }
+    }
 
     Election(
             EventLoop loop,
@@ -73,18 +88,21 @@ final class Election {
             cancel();
             nextAttemptNs = 0;
             voteDeadlineNs = 0;
-        } else if (nowNs >= Math.max(nextAttemptNs, voteDeadlineNs)) {
+        } else if (nowNs >= nextAttemptNs && !isVoteUnderWay()) {
             nextAttemptNs = nowNs + Peer.HEARTBEAT_INTERVAL_NS;
             requestPreVotes();
         }
     }
 
     void cancel() {
-        phase = null;
+        preVote = null;
+        ballot = null;
     }
 
     void onDisconnect(Peer peer) {
-        grantingPeers.clear(peer.getIndex());
+        Stream.of(preVote, ballot)
+                .filter(Objects::nonNull)
+                .forEach(round -> round.grantingPeers.clear(peer.getIndex()));
     }
 
     void onVoteRequest(Peer candidate, VoteRequestDecoder request) {
@@ -97,47 +115,42 @@ final class Election {
                         && state.getRole() == roleWhenGranted;
             default -> throw new ProtocolException("undefined vote phase " + request.phaseRaw());
         };
-        candidate
-                .getConnection()
-                .append(new VoteResponseEncoder())
-                .nonce(request.nonce())
-                .epoch(state.getEpoch())
-                .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2))
-                .phase(request.phase())
-                .granted(Booleans.encode(granted));
+        Connection connection = candidate.getConnection();
+        VotePhase phase = request.phase();
+        long nonce = request.nonce();
+        long epoch = state.getEpoch();
+        if (granted && phase == VotePhase.VOTE) {
+            state.runWhenStored(() -> sendResponse(connection, phase, nonce, epoch == state.getEpoch()));
+        } else {
+            sendResponse(connection, phase, nonce, granted);
+        }
     }
 
     void onVoteResponse(Peer voter, VoteResponseDecoder response) {
         peerSet.adoptGenerations(response::generations);
         state.adoptEpoch(response.epoch());
-        if (response.phase() != phase || response.nonce() != nonce || !Booleans.decode(response.granted())) {
-            return;
-        }
-        grantingPeers.set(voter.getIndex());
-        if (grantingPeers.cardinality() < (cold ? 2 : 1)) {
-            return;
-        }
-        if (phase == VotePhase.PRE_VOTE) {
-            state.adoptEpoch(state.getEpoch() + 1);
-            startVotePhase(VotePhase.VOTE, voter);
-        } else if (phase == VotePhase.VOTE && cold) {
-            startVotePhase(VotePhase.CONFIRM, voter);
-        } else {
-            LOG.info("won the {} election of epoch {}", cold ? "cold" : "normal", state.getEpoch());
-            cancel();
-            startAsPrimary(cold ? Kind.COLD_ELECTION : Kind.FAILOVER);
+        Ballot round = response.phase() == VotePhase.PRE_VOTE ? preVote : ballot;
+        if (round != null
+                && response.phase() == round.phase
+                && response.nonce() == round.nonce
+                && Booleans.decode(response.granted())) {
+            round.grantingPeers.set(voter.getIndex());
+            state.runWhenStored(() -> countVotes(round, voter));
         }
     }
 
     /**
-     * Steps down and votes for {@code successor} in the next epoch, without being asked. The vote follows the last
-     * entry on the same connection, and the successor compares the journals, so the election needs no round trip.
+     * Steps down and votes for {@code successor} in the next epoch, without being asked. That epoch must be stored. The
+     * vote follows the last entry on the same connection, and the successor compares the journals, so the election
+     * needs no round trip.
      */
     void electSuccessor(Peer successor) {
         JournalEnd end = storage.getJournalEnd();
         primaryRole.stop();
         state.adoptEpoch(state.getEpoch() + 1);
         startVoteTimeout(successor);
+        // The successor has yet to store the epoch.
+        voteDeadlineNs += state.getStoreDurationNs();
         successor
                 .getConnection()
                 .append(new HandoverVoteEncoder())
@@ -156,17 +169,52 @@ final class Election {
                 vote.epoch() > state.getEpoch() && !state.isRecovering() && !voterEnd.isAfter(storage.getJournalEnd());
         state.adoptEpoch(vote.epoch());
         if (elected) {
-            LOG.info("took over as the primary of epoch {}", state.getEpoch());
-            startAsPrimary(Kind.HANDOVER);
-            // The vote doubles as a follow request, which saves a round trip before the first entry is saved.
-            primaryRole.reconcileBackup(voter, voterEnd, false);
+            Connection connection = voter.getConnection();
+            long epoch = state.getEpoch();
+            state.runWhenStored(() -> takeOver(epoch, voter, connection, voterEnd));
         }
     }
 
-    private void startAsPrimary(Kind kind) {
-        primaryRole.start();
-        // Linking the + operator at its first use would delay the first entries by milliseconds.
-        loop.getEventRecorder().recordEvent(kind, "is the primary of epoch ".concat(Long.toString(state.getEpoch())));
+    private void takeOver(long epoch, Peer voter, Connection connection, JournalEnd voterEnd) {
+        if (epoch == state.getEpoch() && voter.isConnected() && voter.getConnection() == connection) {
+            LOG.info("took over as the primary of epoch {}", epoch);
+            cancel();
+            primaryRole.start();
+            // The vote doubles as a follow request, which saves a round trip before the first entry is saved.
+            if (state.isPrimary()) {
+                primaryRole.reconcileBackup(voter, voterEnd, false);
+            }
+        }
+    }
+
+    private void sendResponse(Connection connection, VotePhase phase, long nonce, boolean granted) {
+        connection
+                .append(new VoteResponseEncoder())
+                .nonce(nonce)
+                .epoch(state.getEpoch())
+                .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2))
+                .phase(phase)
+                .granted(Booleans.encode(granted));
+    }
+
+    private void countVotes(Ballot round, Peer lastVoter) {
+        if ((round != preVote && round != ballot) || round.grantingPeers.cardinality() < (round.cold ? 2 : 1)) {
+            return;
+        }
+        cancel();
+        if (round.phase == VotePhase.PRE_VOTE) {
+            state.adoptEpoch(state.getEpoch() + 1);
+            startBallot(new Ballot(VotePhase.VOTE, round.nonce, round.cold), lastVoter);
+        } else if (round.phase == VotePhase.VOTE && round.cold) {
+            startBallot(new Ballot(VotePhase.CONFIRM, round.nonce, true), lastVoter);
+        } else {
+            LOG.info("won the {} election of epoch {}", round.cold ? "cold" : "normal", state.getEpoch());
+            primaryRole.start();
+        }
+    }
+
+    private boolean isVoteUnderWay() {
+        return !state.isStored() || loop.getNowNs() < voteDeadlineNs;
     }
 
     private boolean hasLivePrimary() {
@@ -182,18 +230,17 @@ final class Election {
         boolean canBeCandidate =
                 needsColdElection ? canStartColdElection() && !defersFirstElection() : !state.isRecovering();
         // A replica could take no inputs before it has applied its backlog, so until then it only votes.
-        if (!canBeCandidate || !storage.getApplier().isCurrent(state.getSavedPosition())) {
+        if (!canBeCandidate
+                || storage.isStalled(loop.getNowNs())
+                || !storage.getApplier().isCurrent(state.getSavedPosition())) {
             cancel();
             return;
         }
         // A repeated request keeps its nonce, because the round trip may be longer than the retry interval.
-        if (phase != VotePhase.PRE_VOTE || cold != needsColdElection) {
-            phase = VotePhase.PRE_VOTE;
-            cold = needsColdElection;
-            nonce = loop.getRandom().nextLong();
-            grantingPeers.clear();
+        if (preVote == null || preVote.cold != needsColdElection) {
+            preVote = new Ballot(VotePhase.PRE_VOTE, loop.getRandom().nextLong(), needsColdElection);
         }
-        sendRequests(VotePhase.PRE_VOTE, state.getEpoch() + 1);
+        sendRequests(preVote, state.getEpoch() + 1);
     }
 
     /** Lets replica 0 win a day's first election, because a cluster's plan spreads those replicas over its hosts. */
@@ -228,37 +275,36 @@ final class Election {
         return damagedCount < 2;
     }
 
-    private void startVotePhase(VotePhase nextPhase, Peer voter) {
-        phase = nextPhase;
-        grantingPeers.clear();
+    private void startBallot(Ballot round, Peer voter) {
+        ballot = round;
         startVoteTimeout(voter);
-        sendRequests(nextPhase, state.getEpoch());
+        sendRequests(round, state.getEpoch());
     }
 
-    private void sendRequests(VotePhase requestPhase, long epoch) {
+    private void sendRequests(Ballot round, long epoch) {
         JournalEnd end = storage.getJournalEnd();
         for (Peer peer : peerSet.getPeers()) {
             // A candidate that cannot receive would otherwise keep its voters from becoming candidates.
             if (peer.isAlive(loop.getNowNs())) {
                 peer.getConnection()
                         .append(new VoteRequestEncoder())
-                        .nonce(nonce)
+                        .nonce(round.nonce)
                         .epoch(epoch)
                         .lastEpoch(end.lastEpoch())
                         .endPosition(end.position())
-                        .phase(requestPhase)
-                        .cold(Booleans.encode(cold));
+                        .phase(round.phase)
+                        .cold(Booleans.encode(round.cold));
             }
         }
     }
 
     private boolean decidePreVote(Peer candidate, VoteRequestDecoder request) {
-        if (hasLivePrimary() || loop.getNowNs() < voteDeadlineNs) {
+        if (hasLivePrimary() || isVoteUnderWay()) {
             return false;
         }
         // Both backups notice a dead primary at once. A total order on candidates avoids a split vote.
         int comparison = compareJournals(request);
-        if (phase == VotePhase.PRE_VOTE && (comparison < 0 || (comparison == 0 && ownIndex < candidate.getIndex()))) {
+        if (preVote != null && (comparison < 0 || (comparison == 0 && ownIndex < candidate.getIndex()))) {
             nextAttemptNs = 0;
             return false;
         }
@@ -292,6 +338,7 @@ final class Election {
     }
 
     private void startVoteTimeout(Peer peer) {
-        voteDeadlineNs = loop.getNowNs() + loop.getRandom().nextLong(peer.getTimeoutNs(), 2 * peer.getTimeoutNs());
+        long timeoutNs = loop.getRandom().nextLong(peer.getTimeoutNs(), 2 * peer.getTimeoutNs());
+        state.runWhenStored(() -> voteDeadlineNs = loop.getNowNs() + timeoutNs);
     }
 }

@@ -49,6 +49,7 @@ final class Handover {
             return 0;
         }
         if (probePosition == 0) {
+            state.storeEpoch(state.getEpoch() + 1);
             primaryRole.sealEntry();
             probePosition = storage.getJournal().getEndPosition();
             return 1;
@@ -59,12 +60,15 @@ final class Handover {
                         && peer.hasCurrentState()
                         && !peer.isDraining()
                         && nowNs - peer.getConnectedNs() >= MIN_CONNECTED_NS);
-        if (successor != null) {
+        if (successor != null && state.isStored()) {
             requested = false;
             election.electSuccessor(successor);
         } else if (nowNs >= deadlineNs) {
             requested = false;
-            LOG.warn("cannot hand over: no backup has caught up within {} s", TIMEOUT_SECONDS);
+            LOG.warn(
+                    "cannot hand over: {} within {} s",
+                    state.isStored() ? "no backup has caught up" : "the disk has not stored the next epoch",
+                    TIMEOUT_SECONDS);
         }
         return 0;
     }

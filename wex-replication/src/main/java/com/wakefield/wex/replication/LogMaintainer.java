@@ -24,11 +24,16 @@ final class LogMaintainer {
     LogMaintainer(EventLoop loop, Storage<?> storage, List<Peer> peers, LongSupplier savedPosition) {
         this.storage = storage;
         OutputLog outputLog = storage.getOutputLog();
-        journalRepairer = new LogRepairer(loop, storage.getJournal(), peers, savedPosition);
-        outputRepairer = new LogRepairer(loop, outputLog, peers, outputLog::getSubmittedPosition);
+        journalRepairer = new LogRepairer(
+                loop,
+                storage.getJournal(),
+                peers,
+                () -> Math.min(savedPosition.getAsLong(), storage.getSyncer().getStoredPosition()));
+        outputRepairer = new LogRepairer(loop, outputLog, peers, outputLog::getWrittenPosition);
         Worker compressionWorker = loop.createWorker("compressor");
-        journalCompressor = new SegmentCompressor(storage.getJournal(), compressionWorker);
-        outputCompressor = new SegmentCompressor(outputLog, compressionWorker);
+        Worker archiveWorker = loop.createWorker("archiver");
+        journalCompressor = new SegmentCompressor(storage.getJournal(), compressionWorker, archiveWorker);
+        outputCompressor = new SegmentCompressor(outputLog, compressionWorker, archiveWorker);
     }
 
     boolean hasCompleteHistory() {

@@ -9,6 +9,8 @@ import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
 import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
 import com.wakefield.wex.protocol.codec.RepairResponseEncoder;
+import com.wakefield.wex.replication.log.BackgroundFailures;
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.replication.log.CachedLog;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.RecordBuffer;
@@ -40,7 +42,7 @@ final class LogRepairer {
     private final CachedLog log;
     private final List<Peer> peers;
     private final LongSupplier finalPosition;
-    private final Worker syncWorker;
+    private final Worker worker;
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
     private final BufferPool<RecordBuffer> responseBuffers =
             new BufferPool<>(() -> new RecordBuffer(RecordBuffer.BATCH_LENGTH));
@@ -59,7 +61,7 @@ final class LogRepairer {
         this.log = log;
         this.peers = peers;
         this.finalPosition = finalPosition;
-        this.syncWorker = loop.createWorker("repair-sync");
+        this.worker = loop.createWorker("repair-sync");
     }
 
     /** Returns whether the log has been verified and synced from its start up to {@code position}. */
@@ -104,7 +106,7 @@ final class LogRepairer {
             throw new ProtocolException("position " + position + " is negative");
         }
         RecordBuffer records = responseBuffers.acquireBuffer();
-        log.accessFiles(files -> records.load(files, position, limitPosition), length -> {
+        log.readFiles(files -> records.load(files, position, limitPosition), 0, length -> {
             connection
                     .append(new RepairResponseEncoder(), records.getBuffer(), 0, length)
                     .position(position)
@@ -132,12 +134,12 @@ final class LogRepairer {
         repairedEndPosition = position + validLength;
         requestedPosition = NO_REQUEST;
         nextStepNs = DISK_ACCESS_PENDING;
-        log.storeInBackground(batch, validLength, () -> nextStepNs = 0);
+        log.repairRecords(batch, validLength, () -> nextStepNs = 0, this::retryLater);
     }
 
     private void verifyBatch(long position, long limitPosition) {
         nextStepNs = DISK_ACCESS_PENDING;
-        log.accessFiles(files -> batch.load(files, position, limitPosition), length -> {
+        log.readFiles(files -> batch.load(files, position, limitPosition), 0, length -> {
             nextStepNs = 0;
             verifiedPosition += length;
             if (length == 0) {
@@ -150,17 +152,27 @@ final class LogRepairer {
 
     private void syncRange(long startPosition, long endPosition) {
         nextStepNs = DISK_ACCESS_PENDING;
-        syncWorker.execute(
-                () -> {
-                    try (SegmentFiles files = log.openFiles()) {
-                        files.sync(startPosition, endPosition);
-                    }
-                },
-                () -> {
-                    LOG.info("{} log is intact up to position {}", log.getKind(), endPosition);
-                    syncedPosition = endPosition;
-                    nextStepNs = 0;
-                });
+        log.getFailures()
+                .execute(
+                        Job.REPAIR,
+                        worker,
+                        () -> {
+                            try (SegmentFiles files = log.openFiles()) {
+                                files.sync(startPosition, endPosition);
+                            }
+                        },
+                        () -> {
+                            LOG.info("{} log is intact up to position {}", log.getKind(), endPosition);
+                            syncedPosition = endPosition;
+                            nextStepNs = 0;
+                        },
+                        this::retryLater);
+    }
+
+    /** A failed write or sync can have lost repaired records that were already verified. */
+    private void retryLater() {
+        verifiedPosition = syncedPosition;
+        nextStepNs = loop.getNowNs() + BackgroundFailures.RETRY_DELAY_NS;
     }
 
     private void requestRecords(long position) {

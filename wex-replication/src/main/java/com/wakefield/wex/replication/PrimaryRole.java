@@ -17,6 +17,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,9 @@ final class PrimaryRole {
     private final Journal journal;
     private final List<BackupStream> streams = new ArrayList<>();
     private final AppendEncoder appendEncoder = new AppendEncoder();
-    private long acknowledgedPosition;
+    private final long[] acknowledgedPositions = new long[ReplicaOptions.REPLICA_COUNT];
+    private final EntryClock entryClock;
+    private long storedPosition;
     private long timedPosition;
     private long timedStartNs;
     private long electionNs;
@@ -55,12 +58,13 @@ final class PrimaryRole {
         this.peerSet = peerSet;
         this.storage = storage;
         this.journal = storage.getJournal();
+        this.entryClock = new EntryClock(loop);
     }
 
     /** Starts the current epoch with an empty entry. Entries of older epochs count as saved once that one does. */
     void start() {
         state.setRole(ReplicaRole.PRIMARY);
-        acknowledgedPosition = 0;
+        Arrays.fill(acknowledgedPositions, 0);
         timedPosition = 0;
         electionNs = loop.getNowNs();
         firstEntrySaved = false;
@@ -84,7 +88,7 @@ final class PrimaryRole {
     @Nullable
     Peer findCurrentBackup(long position, Predicate<Peer> filter) {
         for (BackupStream stream : streams) {
-            if (stream.storedPosition >= position
+            if (stream.acknowledgedPosition >= position
                     && stream.cursor.getPosition() == journal.getEndPosition()
                     && !stream.connection.isWriteBlocked()
                     && filter.test(stream.peer)) {
@@ -95,7 +99,12 @@ final class PrimaryRole {
     }
 
     void sealEntry() {
-        journal.sealEntry(state.getEpoch(), loop.getClock().getWallClockNs());
+        checkDisk();
+        if (!state.isPrimary()) {
+            return;
+        }
+        journal.sealEntry(state.getEpoch(), entryClock.getTimestampNs(journal.getLastTimestampNs()));
+        checkDisk();
         if (timedPosition == 0) {
             timedPosition = journal.getEndPosition();
             timedStartNs = loop.getNowNs();
@@ -106,7 +115,12 @@ final class PrimaryRole {
         if (journal.hasOpenEntry()) {
             sealEntry();
         }
-        long savedPosition = Math.min(acknowledgedPosition, storage.getSyncer().getStoredPosition());
+        checkDisk();
+        if (!state.isPrimary()) {
+            return 1;
+        }
+        storedPosition = storage.getSyncer().getStoredPosition();
+        long savedPosition = computeSavedPosition();
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), savedPosition)) {
             state.advanceSavedPosition(savedPosition);
             if (!firstEntrySaved) {
@@ -171,13 +185,28 @@ final class PrimaryRole {
 
     void onAppendAck(Peer peer, AppendAckDecoder ack) {
         if (isPrimaryOf(ack.epoch())) {
-            acknowledgedPosition = Math.max(acknowledgedPosition, ack.storedPosition());
+            acknowledgedPositions[peer.getIndex()] =
+                    Math.max(acknowledgedPositions[peer.getIndex()], ack.storedPosition());
             for (int index = 0; index < streams.size(); index++) {
                 if (streams.get(index).peer == peer) {
-                    streams.get(index).storedPosition = ack.storedPosition();
+                    streams.get(index).acknowledgedPosition = ack.storedPosition();
                 }
             }
         }
+    }
+
+    private void checkDisk() {
+        if (storage.isStalled(loop.getNowNs())) {
+            stepDown("the disk is too slow");
+        }
+    }
+
+    /** Returns the median of the three journals' stored positions. The two backups' are enough. */
+    private long computeSavedPosition() {
+        long firstPosition = acknowledgedPositions[peerSet.getPeers().get(0).getIndex()];
+        long secondPosition = acknowledgedPositions[peerSet.getPeers().get(1).getIndex()];
+        long backupsPosition = Math.min(Math.min(firstPosition, secondPosition), journal.getEndPosition());
+        return Math.max(backupsPosition, Math.min(storedPosition, Math.max(firstPosition, secondPosition)));
     }
 
     /** A restarted backup catches up before it acknowledges. A second empty entry records when that outage ended. */
@@ -197,7 +226,8 @@ final class PrimaryRole {
         private final Connection connection;
         private final LogCursor cursor;
         private long announcedStoredPosition;
-        private long storedPosition;
+        private long announcedSavedPosition;
+        private long acknowledgedPosition;
 
         BackupStream(Peer peer, long position) {
             this.peer = peer;
@@ -218,7 +248,7 @@ final class PrimaryRole {
                 connection.disconnect(
                         DisconnectReason.PROTOCOL_ERROR, "no entry starts at position " + cursor.getPosition());
             }
-            if (announcedStoredPosition != storage.getSyncer().getStoredPosition()) {
+            if (announcedStoredPosition != getOtherCopyPosition() || needsSavedPosition()) {
                 fillHeader(connection.append(appendEncoder));
             }
             // Replication is on the path of every acknowledgement, so it does not wait for the end of the iteration.
@@ -226,8 +256,20 @@ final class PrimaryRole {
             return length;
         }
 
+        /** Returns how far a journal other than this backup's is stored. Of two saved copies, one is such a journal. */
+        private long getOtherCopyPosition() {
+            return Math.max(storedPosition, state.getSavedPosition());
+        }
+
+        /** A backup whose sync is late cannot tell which entries are saved, but it can apply them. */
+        private boolean needsSavedPosition() {
+            return journal.isSyncedBeforeAck()
+                    && state.getSavedPosition() > Math.max(announcedSavedPosition, acknowledgedPosition);
+        }
+
         private void fillHeader(AppendEncoder append) {
-            announcedStoredPosition = storage.getSyncer().getStoredPosition();
+            announcedStoredPosition = getOtherCopyPosition();
+            announcedSavedPosition = state.getSavedPosition();
             append.epoch(state.getEpoch())
                     .storedPosition(announcedStoredPosition)
                     .savedPosition(state.getSavedPosition());

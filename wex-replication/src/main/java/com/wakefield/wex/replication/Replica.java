@@ -10,7 +10,6 @@ import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Worker;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -18,8 +17,8 @@ import org.agrona.DirectBuffer;
 
 /**
  * One of the three replicas of a state machine. The primary sequences inputs into journal entries. An entry is
- * <i>saved</i> once it is in the journals of the primary and of one backup, and only saved entries are applied, so the
- * state machine never rolls back. docs/replication.md describes the protocol.
+ * <i>saved</i> once it is in any two of the three journals, and only saved entries are applied, so the state machine
+ * never rolls back. docs/replication.md describes the protocol.
  *
  * <p>The owner calls {@link #doWork} in every iteration of the event loop, after it has appended that iteration's
  * inputs.
@@ -48,9 +47,8 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         HaltMarker.checkAbsent(disk);
         this.loop = loop;
         this.listener = listener;
-        Worker syncWorker = loop.createWorker("journal-sync");
-        storage = new Storage<>(loop, disk, options, syncWorker, stateMachineFactory);
-        protocol = new ReplicaProtocol(loop, disk, options, storage, syncWorker, listener, this::stopServing);
+        storage = new Storage<>(loop, disk, options, stateMachineFactory);
+        protocol = new ReplicaProtocol(loop, disk, options, storage, listener, this::stopServing);
         state = protocol.getState();
         peerSet = protocol.getPeerSet();
     }
@@ -151,10 +149,15 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /** Adds an input to the open entry. Requires {@link #canAppend} and enough {@link #getRemainingEntryLength}. */
     public void appendInput(DirectBuffer input, int offset, int length) {
-        storage.getJournal().appendInput(input, offset, length);
+        if (state.isPrimary()) {
+            storage.getJournal().appendInput(input, offset, length);
+        }
     }
 
-    /** Writes the open entry and starts another. Requires {@link #canAppend}. */
+    /**
+     * Appends the open entry and starts another. Requires {@link #canAppend}. If the disk is too far behind, the
+     * replica steps down instead, and discards the caller's further inputs as a crash would.
+     */
     public void sealEntry() {
         protocol.sealEntry();
     }

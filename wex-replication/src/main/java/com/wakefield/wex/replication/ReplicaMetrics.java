@@ -15,8 +15,9 @@ record ReplicaMetrics(ReplicaState state, PeerSet peerSet, Storage<?> storage) {
                 endPosition - storage.getApplier().getPosition());
         sink.addGauge(
                 "journal_unsynced_bytes",
-                "The journal entries that are written but not yet synced to disk.",
-                Math.max(0, endPosition - storage.getSyncer().getSyncedEnd().position()));
+                "The journal entries that are not yet synced to disk.",
+                Math.max(0, endPosition - storage.getSyncer().getSyncedPosition()));
+        storage.getFailures().collectMetrics(sink);
         if (state.isPrimary()) {
             collectBackupMetrics(sink, endPosition, nowNs);
         }

@@ -25,7 +25,6 @@ import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Worker;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
@@ -54,14 +53,12 @@ final class ReplicaProtocol implements PeerSet.Handler {
             Disk disk,
             ReplicaOptions options,
             Storage<?> storage,
-            Worker syncWorker,
             ReplicaListener listener,
             Runnable stopServing) {
         this.loop = loop;
         this.disk = disk;
         this.storage = storage;
-        state = new ReplicaState(
-                disk, options, syncWorker, storage.getJournalEnd().lastEpoch(), this::onEpochChange);
+        state = new ReplicaState(loop, disk, options, storage.getJournalEnd().lastEpoch(), this::onEpochChange);
         peerSet = new PeerSet(loop, options, state, this);
         primaryRole = new PrimaryRole(loop, state, peerSet, storage);
         snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, stopServing);
@@ -141,7 +138,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             peerSet.broadcastStatus();
         }
         storage.poll(nowNs);
-        workCount += storage.getApplier().applyUpTo(state.getSavedPosition());
+        workCount += storage.applyUpTo(state.getSavedPosition());
         logMaintainer.poll(nowNs);
         return workCount;
     }

@@ -4,28 +4,38 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The protocol variables that all parts of a replica share. The epoch and the generations are stored in a file. */
 final class ReplicaState implements AutoCloseable {
     static final String FILE_NAME = "epoch";
 
     private final ReplicaOptions options;
-    private final Worker syncWorker;
+    private final Worker worker;
+    private final Clock clock;
+    private final List<Runnable> storeListeners = new ArrayList<>();
     private final ValueFile file;
     private final Runnable onEpochChange;
     private final int[] generations = new int[ReplicaOptions.REPLICA_COUNT];
     private long epoch;
+    private long fileEpoch;
+    private long storeDurationNs;
+    private int pendingStoreCount;
     private long savedPosition;
 
     // A disk may be empty, old or short of its tail, and a replica cannot tell. So every start is a recovery.
     private ReplicaRole role = ReplicaRole.RECOVERING;
 
-    ReplicaState(Disk disk, ReplicaOptions options, Worker syncWorker, long lastJournalEpoch, Runnable onEpochChange) {
+    ReplicaState(EventLoop loop, Disk disk, ReplicaOptions options, long lastJournalEpoch, Runnable onEpochChange) {
         this.options = options;
-        this.syncWorker = syncWorker;
+        this.worker = loop.createWorker("epoch-writer");
+        this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
         long[] stored = ValueFile.read(disk, FILE_NAME, 1 + generations.length);
         epoch = Math.max(stored[0], lastJournalEpoch);
@@ -35,6 +45,7 @@ final class ReplicaState implements AutoCloseable {
         checkOwnGeneration();
         file = new ValueFile(disk, FILE_NAME);
         // This repairs a damaged file, and records the generations of the cluster file.
+        fileEpoch = epoch;
         store();
     }
 
@@ -78,9 +89,38 @@ final class ReplicaState implements AutoCloseable {
                         "epoch " + seenEpoch + " is from a recovery, but this replica has not restarted");
             }
             epoch = seenEpoch;
-            store();
+            storeEpoch(epoch);
             onEpochChange.run();
         }
+    }
+
+    /** Starts to raise the epoch in the file. Doing so before {@link #adoptEpoch} takes the sync out of a handover. */
+    void storeEpoch(long newEpoch) {
+        if (newEpoch > fileEpoch) {
+            fileEpoch = newEpoch;
+            store();
+        }
+    }
+
+    /**
+     * Returns whether the file has the epoch and the generations. A vote, also a candidate's own, must wait for that.
+     */
+    boolean isStored() {
+        return pendingStoreCount == 0;
+    }
+
+    /** Runs {@code listener} as soon as {@link #isStored} holds. */
+    void runWhenStored(Runnable listener) {
+        if (isStored()) {
+            listener.run();
+        } else {
+            storeListeners.add(listener);
+        }
+    }
+
+    /** Returns how long the last update of the file took. */
+    long getStoreDurationNs() {
+        return storeDurationNs;
     }
 
     int getGeneration(int replicaIndex) {
@@ -93,8 +133,12 @@ final class ReplicaState implements AutoCloseable {
             return false;
         }
         generations[replicaIndex] = generation;
+        if (replicaIndex == options.index()) {
+            // This replica is about to stop, and must not start again.
+            file.write(fileEpoch, generations[0], generations[1], generations[2]);
+            checkOwnGeneration();
+        }
         store();
-        checkOwnGeneration();
         return true;
     }
 
@@ -112,11 +156,27 @@ final class ReplicaState implements AutoCloseable {
     }
 
     private void store() {
-        file.write(epoch, generations[0], generations[1], generations[2]);
-        if (options.syncBeforeAck()) {
-            file.sync();
-        } else {
-            syncWorker.execute(file::sync);
+        long[] values = {fileEpoch, generations[0], generations[1], generations[2]};
+        long startNs = clock.getMonotonicNs();
+        pendingStoreCount++;
+        worker.execute(
+                () -> {
+                    file.write(values);
+                    if (options.syncBeforeAck()) {
+                        file.sync();
+                    }
+                },
+                () -> onStored(startNs));
+        if (!options.syncBeforeAck()) {
+            worker.execute(file::sync);
+        }
+    }
+
+    private void onStored(long startNs) {
+        storeDurationNs = clock.getMonotonicNs() - startNs;
+        pendingStoreCount--;
+        while (isStored() && !storeListeners.isEmpty()) {
+            storeListeners.remove(0).run();
         }
     }
 }

@@ -6,9 +6,8 @@ import com.wakefield.wex.protocol.codec.SnapshotChunkDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
-import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.replication.log.RecordBuffer;
-import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
@@ -51,7 +50,7 @@ final class SnapshotTransfer<S extends StateMachine> {
     }
 
     SnapshotTransfer(EventLoop loop, Disk disk, Storage<S> storage, Runnable beforeInstall) {
-        this.disk = disk;
+        this.disk = loop.getIoScheduler().createPacedDisk(disk);
         this.worker = loop.createWorker("snapshot-transfer");
         this.storage = storage;
         this.beforeInstall = beforeInstall;
@@ -69,21 +68,13 @@ final class SnapshotTransfer<S extends StateMachine> {
      */
     void poll() {
         Download current = download;
-        if (current == null || current.started || !storage.hasSubmittedAllOutput()) {
+        if (current == null || current.started || !storage.isIdle()) {
             return;
         }
         current.started = true;
-        OutputLog outputLog = storage.getOutputLog();
-        long startPosition = storage.getRestoredOutputPosition();
-        long endPosition = outputLog.getEndPosition();
-        Runnable prepareFiles = () -> {
-            try (SegmentFiles files = outputLog.openFiles()) {
-                files.sync(startPosition, endPosition);
-            }
-            disk.delete(DOWNLOAD_FILE_NAME);
-        };
-        // Passing through the I/O thread waits for the submitted output writes.
-        outputLog.accessFiles(files -> prepareFiles, task -> worker.execute(task, () -> requestChunk(current)));
+        storage.getOutputLog()
+                .syncInBackground(
+                        () -> worker.execute(() -> disk.delete(DOWNLOAD_FILE_NAME), () -> requestChunk(current)));
     }
 
     void cancelDownload() {
@@ -97,13 +88,21 @@ final class SnapshotTransfer<S extends StateMachine> {
             throw new ProtocolException("fileOffset " + fileOffset + " is negative");
         }
         UnsafeBuffer chunk = chunkBuffers.acquireBuffer();
-        worker.submit(() -> readChunk(SnapshotStore.getFileName(position), fileOffset, chunk.byteArray()), length -> {
+        Consumer<Integer> sendChunk = length -> {
             connection
                     .append(new SnapshotChunkEncoder(), chunk, 0, length)
                     .position(position)
                     .fileOffset(fileOffset);
             chunkBuffers.releaseBuffer(chunk);
-        });
+        };
+        // An empty chunk ends the file, and the backup then catches up from the journal.
+        storage.getFailures()
+                .submit(
+                        Job.READ,
+                        worker,
+                        () -> readChunk(SnapshotStore.getFileName(position), fileOffset, chunk.byteArray()),
+                        sendChunk,
+                        () -> sendChunk.accept(0));
     }
 
     void onChunk(Connection connection, Frame frame) {
@@ -144,6 +143,7 @@ final class SnapshotTransfer<S extends StateMachine> {
     private void writeChunk(byte[] bytes, long fileOffset) {
         try (DiskFile file = disk.open(DOWNLOAD_FILE_NAME)) {
             file.write(ByteBuffer.wrap(bytes), fileOffset);
+            file.writeBack();
         }
     }
 

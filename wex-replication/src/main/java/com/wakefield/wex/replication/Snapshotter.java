@@ -3,6 +3,8 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.BackgroundFailures;
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.OutputAppender;
@@ -36,15 +38,9 @@ final class Snapshotter<S extends StateMachine> {
     /** The live state machine at the position of the next snapshot. */
     private record Target(long position, long outputPosition, long stateHash) {}
 
-    Snapshotter(
-            EventLoop loop,
-            Worker worker,
-            SnapshotStore<S> store,
-            Journal journal,
-            OutputLog outputLog,
-            ReplicaOptions options) {
+    Snapshotter(EventLoop loop, SnapshotStore<S> store, Journal journal, OutputLog outputLog, ReplicaOptions options) {
         this.loop = loop;
-        this.worker = worker;
+        this.worker = loop.createWorker("snapshotter");
         this.store = store;
         this.journal = journal;
         this.outputLog = outputLog;
@@ -60,33 +56,42 @@ final class Snapshotter<S extends StateMachine> {
         newestPosition = Math.max(newestPosition, position);
     }
 
-    /** Starts a snapshot if one is due. */
-    void poll(long nowNs, Applier<S> applier) {
+    /** Starts a snapshot if one is due. It must not be ahead of the journal's {@code syncedPosition}. */
+    void poll(long nowNs, Applier<S> applier, long syncedPosition) {
         if (target == null && nowNs >= nextStartNs && applier.getPosition() - newestPosition >= intervalBytes) {
             target = new Target(
                     applier.getPosition(),
                     outputLog.getEndPosition(),
                     applier.getStateMachine().getStateHash());
         }
-        if (target != null && outputLog.getSubmittedPosition() >= target.outputPosition()) {
+        if (target != null
+                && syncedPosition >= target.position()
+                && outputLog.getWrittenPosition() >= target.outputPosition()) {
             Target dueTarget = target;
             target = null;
             nextStartNs = Long.MAX_VALUE;
-            // Passing through the I/O thread waits for the submitted output writes.
-            outputLog.accessFiles(files -> dueTarget, this::start);
+            outputLog.syncInBackground(() -> start(dueTarget));
         }
     }
 
     private void start(Target dueTarget) {
-        worker.submit(() -> takeSnapshot(dueTarget), position -> {
-            if (position >= dueTarget.position()) {
-                onSnapshotStored(position);
-                nextStartNs = 0;
-            } else {
-                journal.reportDamage(position);
-                nextStartNs = loop.getNowNs() + RETRY_DELAY_NS;
-            }
-        });
+        journal.getFailures()
+                .submit(
+                        Job.SNAPSHOT,
+                        worker,
+                        () -> takeSnapshot(dueTarget),
+                        position -> onReplayEnded(position, dueTarget),
+                        () -> nextStartNs = loop.getNowNs() + BackgroundFailures.RETRY_DELAY_NS);
+    }
+
+    private void onReplayEnded(long position, Target dueTarget) {
+        if (position >= dueTarget.position()) {
+            onSnapshotStored(position);
+            nextStartNs = 0;
+        } else {
+            journal.reportDamage(position);
+            nextStartNs = loop.getNowNs() + RETRY_DELAY_NS;
+        }
     }
 
     /** Returns the position that the replay reached, which is short of the target if an entry is damaged. */
@@ -95,8 +100,7 @@ final class Snapshotter<S extends StateMachine> {
         long startPosition = previous.journalIndex().getEndPosition();
         PositionCounter output = new PositionCounter(previous.outputPosition());
         try (S stateMachine = previous.stateMachine();
-                SegmentFiles journalFiles = journal.openFiles();
-                SegmentFiles outputFiles = outputLog.openFiles()) {
+                SegmentFiles journalFiles = journal.openFiles()) {
             if (startPosition >= dueTarget.position()) {
                 return startPosition;
             }
@@ -109,11 +113,11 @@ final class Snapshotter<S extends StateMachine> {
                 stateMachine.apply(entry, output);
             }
             if (stateMachine.getStateHash() != dueTarget.stateHash() || output.position != dueTarget.outputPosition()) {
-                throw new ReplicaStoppedException("replaying the journal to position " + dueTarget.position()
+                throw new IllegalStateException("replaying the journal to position " + dueTarget.position()
                         + " gave another state hash than the live state machine");
             }
+            // A repair may have rewritten entries since they were synced.
             journalFiles.sync(startPosition, dueTarget.position());
-            outputFiles.sync(previous.outputPosition(), output.position);
             store.save(new Snapshot<>(previous.journalIndex(), output.position, stateMachine));
             LOG.info("saved a snapshot at position {}", dueTarget.position());
             return dueTarget.position();

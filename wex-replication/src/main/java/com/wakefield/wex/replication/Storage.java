@@ -1,12 +1,12 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.replication.log.BackgroundFailures;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Worker;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
@@ -17,7 +17,9 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
     private final EventLoop loop;
+    private final BackgroundFailures failures;
     private final SnapshotStore<S> snapshotStore;
+    private final SnapshotStore<S> pacedSnapshotStore;
     private final Journal journal;
     private final JournalSyncer syncer;
     private final OutputLog outputLog;
@@ -27,17 +29,18 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     private long restoredOutputPosition;
 
     /** Loads the newest intact snapshot and finds the end of the journal. */
-    Storage(EventLoop loop, Disk disk, ReplicaOptions options, Worker syncWorker, Supplier<S> stateMachineFactory) {
+    Storage(EventLoop loop, Disk disk, ReplicaOptions options, Supplier<S> stateMachineFactory) {
         this.loop = loop;
         snapshotStore = new SnapshotStore<>(disk, stateMachineFactory);
         Snapshot<S> snapshot = snapshotStore.loadNewest();
         JournalEnd snapshotEnd = snapshot.journalIndex().getEnd();
-        Worker ioWorker = loop.createWorker("log-io");
-        journal = new Journal(loop, disk, options.logSizes(), ioWorker, snapshot.journalIndex());
-        syncer = new JournalSyncer(syncWorker, disk, journal, snapshotEnd.position(), options.syncBeforeAck());
-        outputLog = new OutputLog(disk, options.logSizes(), ioWorker);
-        snapshotter =
-                new Snapshotter<>(loop, loop.createWorker("snapshotter"), snapshotStore, journal, outputLog, options);
+        failures = new BackgroundFailures(loop);
+        journal =
+                new Journal(loop, disk, options.logSizes(), failures, snapshot.journalIndex(), options.syncBeforeAck());
+        syncer = new JournalSyncer(loop, disk, journal);
+        outputLog = new OutputLog(loop, disk, options.logSizes(), failures);
+        pacedSnapshotStore = new SnapshotStore<>(loop.getIoScheduler().createPacedDisk(disk), stateMachineFactory);
+        snapshotter = new Snapshotter<>(loop, pacedSnapshotStore, journal, outputLog, options);
         applier = restore(snapshot, snapshotEnd);
         // Later records may derive from a diverged state, or from entries that a power loss removed from every journal.
         outputLog.discardBytesAfterEnd();
@@ -70,8 +73,13 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return applier;
     }
 
+    BackgroundFailures getFailures() {
+        return failures;
+    }
+
+    /** Returns the snapshots, for a worker thread. */
     SnapshotStore<S> getSnapshotStore() {
-        return snapshotStore;
+        return pacedSnapshotStore;
     }
 
     long getSnapshotPosition() {
@@ -87,17 +95,28 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return restoredOutputPosition;
     }
 
-    /** Returns whether every entry of the journal is applied, and its output passed to the I/O thread. */
-    boolean hasSubmittedAllOutput() {
-        return applier.getPosition() == journal.getEndPosition()
-                && outputLog.getSubmittedPosition() == outputLog.getEndPosition();
+    /** Returns whether every entry of the journal is synced and applied, and its output written. */
+    boolean isIdle() {
+        return syncer.isIdle()
+                && applier.getPosition() == journal.getEndPosition()
+                && outputLog.getWrittenPosition() == outputLog.getEndPosition();
+    }
+
+    /** Returns whether the disk is so far behind that this replica cannot be the primary. */
+    boolean isStalled(long nowNs) {
+        return journal.isBacklogFull() || outputLog.isStalled(nowNs);
     }
 
     /** Starts the background work that is due. */
     void poll(long nowNs) {
         syncer.poll(nowNs);
         outputLog.poll(nowNs);
-        snapshotter.poll(nowNs, applier);
+        snapshotter.poll(nowNs, applier, syncer.getSyncedPosition());
+    }
+
+    /** Applies one batch of the entries up to {@code savedPosition}, unless their output would have to block. */
+    int applyUpTo(long savedPosition) {
+        return outputLog.isBacklogFull() ? 0 : applier.applyUpTo(savedPosition);
     }
 
     /** Continues from a peer's {@code snapshot}, which is in the file {@code name} and is ahead of the journal. */

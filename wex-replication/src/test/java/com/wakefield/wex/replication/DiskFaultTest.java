@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.ChecksummedFiles;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +77,39 @@ class DiskFaultTest {
 
             assertThat(replicaSet.waitForPrimary().getStateMachine().getInputCount())
                     .isEqualTo(6);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldNotCountEntriesThatAFailedSyncLeftInThePageCache(long seed) {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(seed, true, TestReplicaSet.NO_SNAPSHOTS)) {
+            TestReplica backup = replicaSet.getBackups().get(0);
+            replicaSet.saveInputs(5);
+            replicaSet.finishBackgroundWork();
+            backup.getDisk().setFailingSyncs(name -> name.startsWith("journal-"));
+            replicaSet.saveInputs(1);
+            assertThat(replicaSet.waitForFailure(backup)).hasMessageContaining(SimulatedDisk.IO_ERROR_MESSAGE);
+
+            backup.getDisk().setFailingSyncs(name -> false);
+            backup.start();
+            replicaSet.waitUntil(backup::isServing);
+            backup.losePower();
+
+            assertThat(backup.readInputIds(LogKind.JOURNAL)).hasSize(6);
+        }
+    }
+
+    @Test
+    void shouldKnowAfterAPowerLossHowFarTheJournalWasSynced() {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.NO_SNAPSHOTS)) {
+            replicaSet.saveInputs(5);
+            TestReplica primary = replicaSet.waitForPrimary();
+            replicaSet.getSimulation().runFor(Duration.ofSeconds(1));
+
+            assertThat(JournalSyncer.readSyncedEnd(primary.getDisk().createDurableView())
+                            .position())
+                    .isEqualTo(primary.getReplica().getEndPosition());
         }
     }
 

@@ -29,7 +29,8 @@ class RebuildTest {
         laggingBackup.crash();
         laggingBackup.getDisk().wipe();
         laggingBackup.start();
-        laggingBackup.getProcess().setWorkerSlowdown(1_000);
+        replicaSet.waitUntil(() -> laggingBackup.getReplica() != null);
+        laggingBackup.getDisk().setReadLatencyNs(Duration.ofMillis(12).toNanos());
         replicaSet.waitUntil(() ->
                 laggingBackup.getReplica() != null && laggingBackup.getReplica().getRole() == ReplicaRole.BACKUP);
     }

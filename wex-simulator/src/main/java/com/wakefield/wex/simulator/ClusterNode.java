@@ -167,6 +167,8 @@ final class ClusterNode extends SupervisedProcess {
         String message = String.valueOf(failure.getMessage());
         if (message.contains(SimulatedDisk.DISK_FULL_MESSAGE)) {
             RunLog.record(getName(), "stopped: the disk is full");
+        } else if (message.contains(SimulatedDisk.IO_ERROR_MESSAGE)) {
+            RunLog.record(getName(), "stopped: an I/O error");
         } else if (failure instanceof ReplicaStoppedException
                 && message.contains("has been replaced")
                 && config.generation() > 1) {

@@ -2,11 +2,13 @@ package com.wakefield.wex.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.transport.DiskFile;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The faults of a node's disk. {@link FaultInjector} decides when the fault model allows them. */
@@ -69,6 +71,30 @@ final class DiskFaults {
     void slowDownDisk(SimulatedDisk disk, long latencyNs) {
         disk.setLatencyNs(latencyNs);
         undoSchedule.add(() -> disk.setLatencyNs(0));
+    }
+
+    void stallSyncs(SimulatedDisk disk, long latencyNs) {
+        disk.setSyncLatencyNs(latencyNs);
+        undoSchedule.add(() -> disk.setSyncLatencyNs(0));
+    }
+
+    /** The replica does not count as damaged: what it has not synced, it must not have counted. */
+    void failNextSync(SimulatedDisk disk) {
+        disk.setFailingSyncs(name -> {
+            disk.setFailingSyncs(laterName -> false);
+            return true;
+        });
+        undoSchedule.add(() -> disk.setFailingSyncs(name -> false));
+    }
+
+    void failArchive(SimulatedDisk disk) {
+        if (disk.findSubdirectory(SegmentArchiver.DIRECTORY_NAME).isPresent()) {
+            SimulatedDisk archive = disk.mountSubdirectory(SegmentArchiver.DIRECTORY_NAME);
+            Consumer<Predicate<String>> setFailing =
+                    random.nextBoolean() ? archive::setFailingReads : archive::setFailingSyncs;
+            setFailing.accept(name -> true);
+            undoSchedule.add(() -> setFailing.accept(name -> false));
+        }
     }
 
     private static void replaceDiskContent(ClusterNode node, Consumer<SimulatedDisk> replacement) {

@@ -66,6 +66,10 @@ final class FaultInjector {
             case BIT_FLIP -> diskFaults.flipBits((ClusterNode) target);
             case FULL_DISK -> diskFaults.fillDisk(((ClusterNode) target).getDisk());
             case SLOW_DISK -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), drawLatencyNs() / 4);
+            case STALLED_SYNCS -> diskFaults.stallSyncs(((ClusterNode) target).getDisk(), 30 * drawLatencyNs());
+            case BLOCKED_WRITES -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), 3 * drawLatencyNs());
+            case FAILED_SYNC -> diskFaults.failNextSync(((ClusterNode) target).getDisk());
+            case FAILED_ARCHIVE -> diskFaults.failArchive(((ClusterNode) target).getDisk());
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
             case FAILOVER ->
                 getReplicaSet(target).stream()

@@ -10,6 +10,7 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Disk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class PartitionMonitor {
 
     private final List<ClusterNode> replicas;
     private final LogSizes logSizes;
+    private final boolean syncBeforeAck;
     private final JournalIndex savedJournal = new JournalIndex();
     private final ExpectedResults expectedResults = new ExpectedResults();
     private final Map<Long, ReplicaCheck> primariesByEpoch = new HashMap<>();
@@ -30,7 +32,8 @@ final class PartitionMonitor {
     private RecordBuffer entries = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
     private Runnable transitionListener = () -> {};
 
-    PartitionMonitor(List<ClusterNode> replicas, LogSizes logSizes) {
+    PartitionMonitor(List<ClusterNode> replicas, LogSizes logSizes, boolean syncBeforeAck) {
+        this.syncBeforeAck = syncBeforeAck;
         this.replicas = replicas;
         this.logSizes = logSizes;
     }
@@ -57,7 +60,10 @@ final class PartitionMonitor {
         return new ReplicaCheck(process, replica);
     }
 
-    /** Adds the entries up to {@code end} to the saved journal. They must be in two journal files at this moment. */
+    /**
+     * Adds the entries up to {@code end} to the saved journal. They must be in two journal files at this moment, and
+     * synced in that mode.
+     */
     private void extendSavedJournal(String applierName, JournalEnd end) {
         long startPosition = savedJournal.getEndPosition();
         if (entries.getBuffer().capacity() < end.position() - startPosition) {
@@ -80,7 +86,8 @@ final class PartitionMonitor {
     }
 
     private boolean loadEntries(ClusterNode replica, long startPosition, JournalEnd end) {
-        try (SegmentFiles files = new SegmentFiles(replica.getDisk(), LogKind.JOURNAL, logSizes)) {
+        Disk disk = syncBeforeAck ? replica.getDisk().createDurableView() : replica.getDisk();
+        try (SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, logSizes)) {
             int length = entries.load(files, startPosition, end.position());
             long lastEpoch = 0;
             for (int offset = 0;

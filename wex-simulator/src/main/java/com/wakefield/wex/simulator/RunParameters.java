@@ -40,7 +40,10 @@ record RunParameters(
                         false,
                         ClusterSettings.DEFAULTS.feedIntervalMs(),
                         ClusterSettings.DEFAULTS.timeZone()),
-                new LogSizes(Choices.pick(random, List.of(4096, 16_384, 65_536)), MIN_CACHE_LENGTH),
+                new LogSizes(
+                        Choices.pick(random, List.of(4096, 16_384, 65_536)),
+                        MIN_CACHE_LENGTH,
+                        Choices.pick(random, List.of(1, 2, 8)) * MIN_CACHE_LENGTH),
                 partitionCount + random.nextInt(4),
                 random.nextInt(2, 5),
                 Choices.pick(random, List.of(2048, 16_384, 262_144)),

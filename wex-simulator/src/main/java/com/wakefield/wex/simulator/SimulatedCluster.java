@@ -40,7 +40,10 @@ final class SimulatedCluster {
                 .map(node -> new ClusterNode(this, simulation.getHost(node.name()), assignOwnHost(node, 1)))
                 .toList();
         this.monitors = IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new PartitionMonitor(getReplicas(partition), parameters.logSizes()))
+                .mapToObj(partition -> new PartitionMonitor(
+                        getReplicas(partition),
+                        parameters.logSizes(),
+                        parameters.settings().syncBeforeAck()))
                 .toList();
     }
 

@@ -20,6 +20,11 @@ final class FileContent {
     /** The synced content of each sector that has been modified since, by sector index. */
     private final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
 
+    /**
+     * The synced content of each sector whose write has failed. Like Linux, the cache considers such a sector clean.
+     */
+    private final Map<Integer, byte[]> failedSectors = new TreeMap<>();
+
     private long size;
     private long syncedSize;
 
@@ -27,13 +32,15 @@ final class FileContent {
         return size;
     }
 
-    int read(ByteBuffer destination, long fileOffset) {
-        long endOffset = Math.min(size, fileOffset + destination.remaining());
+    /** Reads what the process sees or, if {@code durableOnly}, what is certain to survive a power loss. */
+    int read(ByteBuffer destination, long fileOffset, boolean durableOnly) {
+        long endOffset = Math.min(durableOnly ? syncedSize : size, fileOffset + destination.remaining());
         long offset = fileOffset;
         while (offset < endOffset) {
             int sectorOffset = (int) (offset % SECTOR_LENGTH);
             int length = (int) Math.min(SECTOR_LENGTH - sectorOffset, endOffset - offset);
-            destination.put(sectors.get(getSectorIndex(offset)), sectorOffset, length);
+            int index = getSectorIndex(offset);
+            destination.put(durableOnly ? getDurableSector(index) : sectors.get(index), sectorOffset, length);
             offset += length;
         }
         return (int) (offset - fileOffset);
@@ -72,8 +79,20 @@ final class FileContent {
         syncedSize = size;
     }
 
+    /** Like {@link #sync}, but the write of each modified sector fails with {@code failureProbability}. */
+    void failSync(RandomGenerator random, double failureProbability) {
+        syncedSectors.forEach((index, syncedSector) -> {
+            if (random.nextDouble() < failureProbability) {
+                failedSectors.put(index, syncedSector);
+            }
+        });
+        sync();
+    }
+
     /** Reverts the size and each unsynced sector independently, with {@code lossProbability}. */
     void losePower(RandomGenerator random, double lossProbability) {
+        failedSectors.forEach(sectors::set);
+        failedSectors.clear();
         syncedSectors.forEach((index, syncedSector) -> {
             if (random.nextDouble() < lossProbability) {
                 sectors.set(index, syncedSector);
@@ -108,10 +127,15 @@ final class FileContent {
         while (sectors.size() <= index) {
             sectors.add(ZERO_SECTOR);
         }
-        if (syncedSectors.putIfAbsent(index, sectors.get(index)) == null) {
+        if (syncedSectors.putIfAbsent(index, getDurableSector(index)) == null) {
+            failedSectors.remove(index);
             sectors.set(index, sectors.get(index).clone());
         }
         return sectors.get(index);
+    }
+
+    private byte[] getDurableSector(int index) {
+        return syncedSectors.getOrDefault(index, failedSectors.getOrDefault(index, sectors.get(index)));
     }
 
     private static int getSectorIndex(long fileOffset) {

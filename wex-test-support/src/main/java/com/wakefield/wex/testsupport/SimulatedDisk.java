@@ -13,12 +13,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A directory in memory. A power loss keeps a random subset of its unsynced sectors and directory operations. */
 public final class SimulatedDisk implements Disk {
     /** The message of the exception that a write past the capacity throws. */
     public static final String DISK_FULL_MESSAGE = "No space left on device";
+
+    /** The message of the exception that a failing sync or read throws. */
+    public static final String IO_ERROR_MESSAGE = "Input/output error";
 
     /** A copy of all files at one instant. */
     public static final class Image {
@@ -29,7 +33,8 @@ public final class SimulatedDisk implements Disk {
 
     private final Simulation simulation;
     private final String description;
-    private final Map<String, FileContent> files = new TreeMap<>();
+    private final Map<String, FileContent> files;
+    private final boolean durableOnly;
     private final Map<String, FileContent> syncedFiles = new TreeMap<>();
     private final List<Consumer<Map<String, FileContent>>> unsyncedOperations = new ArrayList<>();
     private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
@@ -37,8 +42,17 @@ public final class SimulatedDisk implements Disk {
     private long latencyNs;
     private long syncLatencyNs;
     private long readLatencyNs;
+    private Predicate<String> failingSyncs = name -> false;
+    private Predicate<String> failingReads = name -> false;
 
     SimulatedDisk(Simulation simulation, String description) {
+        this(simulation, description, new TreeMap<>(), false);
+    }
+
+    private SimulatedDisk(
+            Simulation simulation, String description, Map<String, FileContent> files, boolean durableOnly) {
+        this.files = files;
+        this.durableOnly = durableOnly;
         this.simulation = simulation;
         this.description = description;
     }
@@ -49,12 +63,12 @@ public final class SimulatedDisk implements Disk {
             FileContent content = new FileContent();
             modifyDirectory(directory -> directory.put(name, content));
         }
-        return new Handle(getContent(name));
+        return new Handle(name, getContent(name));
     }
 
     @Override
     public Optional<DiskFile> openReadOnly(String name) {
-        return Optional.ofNullable(files.get(name)).map(Handle::new);
+        return Optional.ofNullable(files.get(name)).map(content -> new Handle(name, content));
     }
 
     @Override
@@ -116,6 +130,26 @@ public final class SimulatedDisk implements Disk {
     /** Makes each read block the calling thread for {@code readLatencyNs}. */
     public void setReadLatencyNs(long readLatencyNs) {
         this.readLatencyNs = readLatencyNs;
+    }
+
+    /**
+     * Makes the syncs fail for which {@code fileNameFilter} holds. As on Linux, data that a failed sync did not write
+     * stays readable until a power loss, and later syncs succeed without writing it.
+     */
+    public void setFailingSyncs(Predicate<String> fileNameFilter) {
+        failingSyncs = fileNameFilter;
+    }
+
+    /** Makes the reads by a simulated process fail for which {@code fileNameFilter} holds. */
+    public void setFailingReads(Predicate<String> fileNameFilter) {
+        failingReads = fileNameFilter;
+    }
+
+    /** Returns a view, only for reading, of what is certain to survive a power loss. */
+    public SimulatedDisk createDurableView() {
+        SimulatedDisk view = new SimulatedDisk(simulation, description, syncedFiles, true);
+        subdirectories.forEach((name, subdirectory) -> view.subdirectories.put(name, subdirectory.createDurableView()));
+        return view;
     }
 
     /** Makes a write fail, after storing the part that fits, if it takes the total file size past {@code byteCount}. */
@@ -199,10 +233,12 @@ public final class SimulatedDisk implements Disk {
     }
 
     private final class Handle implements DiskFile {
+        private final String name;
         private final FileContent content;
         private boolean closed;
 
-        Handle(FileContent content) {
+        Handle(String name, FileContent content) {
+            this.name = name;
             this.content = content;
         }
 
@@ -211,8 +247,11 @@ public final class SimulatedDisk implements Disk {
             SimulatedProcess process = simulation.getCurrentProcess();
             if (process != null) {
                 process.blockThread(readLatencyNs);
+                if (failingReads.test(name)) {
+                    throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
+                }
             }
-            return getOpenContent().read(destination, fileOffset);
+            return getOpenContent().read(destination, fileOffset, durableOnly);
         }
 
         @Override
@@ -243,6 +282,11 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void sync() {
             simulation.beginSystemCall(latencyNs + syncLatencyNs);
+            if (failingSyncs.test(name)) {
+                RandomGenerator random = simulation.getRandom();
+                getOpenContent().failSync(random, random.nextBoolean() ? 1 : random.nextDouble());
+                throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
+            }
             getOpenContent().sync();
         }
 

@@ -63,6 +63,11 @@ final class SimulatedPlatform implements Platform, Clock {
     }
 
     @Override
+    public void completeTask(Runnable completion) {
+        process.runAfterSystemCalls(completion);
+    }
+
+    @Override
     public void close() {
         process.crash();
     }

@@ -195,6 +195,18 @@ public final class SimulatedProcess {
         }
     }
 
+    /** Runs {@code action} when the system calls of the running thread have returned. */
+    void runAfterSystemCalls(Runnable action) {
+        if (systemCallDurationNs == 0) {
+            action.run();
+        } else {
+            schedule(systemCallDurationNs, () -> {
+                action.run();
+                wake();
+            });
+        }
+    }
+
     /** Blocks the running thread for {@code durationNs} more, in a system call that has no effect. */
     void blockThread(long durationNs) {
         systemCallDurationNs += durationNs;

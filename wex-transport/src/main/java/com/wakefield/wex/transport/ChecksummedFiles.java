@@ -47,6 +47,10 @@ public final class ChecksummedFiles {
             output.writeInt((int) crc.getValue());
             output.flush();
             file.sync();
+        } catch (UncheckedIOException e) {
+            // If the disk is full, the incomplete file would keep it so.
+            disk.delete(name);
+            throw e;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + name + " in " + disk + ": " + e.getMessage(), e);
         }

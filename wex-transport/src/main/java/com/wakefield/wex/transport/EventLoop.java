@@ -152,6 +152,11 @@ public final class EventLoop implements AutoCloseable {
         nodeIdentity = identity;
     }
 
+    /** Runs {@code completion} on the loop's thread, after the calling worker's task has ended. */
+    void completeTask(Runnable completion) {
+        platform.completeTask(() -> execute(completion));
+    }
+
     /** Accepts connections on {@code endpoint} and passes those that authenticate to {@code acceptor}. */
     public Network.Listener listen(Endpoint endpoint, ConnectionOptions options, Acceptor acceptor) {
         UnauthenticatedConnections<Connection> unauthenticated = new UnauthenticatedConnections<>(

@@ -15,6 +15,14 @@ public interface Platform extends AutoCloseable {
     /** Returns an executor that runs blocking tasks outside the event loop, one at a time and in order. */
     Executor createExecutor(String name);
 
+    /**
+     * Called as the last step of a task on an executor of this platform, with the action that reports its result. A
+     * simulated task takes no time to run, so the simulator defers the action by the duration of its system calls.
+     */
+    default void completeTask(Runnable completion) {
+        completion.run();
+    }
+
     /** Closes every socket, then waits for submitted tasks. */
     @Override
     void close();

@@ -18,7 +18,7 @@ public final class Worker {
     public <T> void submit(Supplier<T> task, Consumer<T> onComplete) {
         execute(() -> {
             T result = task.get();
-            loop.execute(() -> onComplete.accept(result));
+            loop.completeTask(() -> onComplete.accept(result));
         });
     }
 
@@ -40,7 +40,7 @@ public final class Worker {
     public void execute(Runnable task, Runnable onComplete) {
         execute(() -> {
             task.run();
-            loop.execute(onComplete);
+            loop.completeTask(onComplete);
         });
     }
 

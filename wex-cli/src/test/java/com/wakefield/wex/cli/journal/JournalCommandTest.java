@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.replication.log.BackgroundFailures;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalSyncer;
@@ -47,7 +48,12 @@ class JournalCommandTest {
         // The journal fits one segment, so a short one is equivalent and saves preallocating the default length.
         try (EventLoop loop = new EventLoop(new SystemPlatform());
                 Journal journal = new Journal(
-                        loop, disk, new LogSizes(4096, 64 * 1024), loop.createWorker("io"), new JournalIndex());
+                        loop,
+                        disk,
+                        new LogSizes(4096, 64 * 1024),
+                        new BackgroundFailures(loop),
+                        new JournalIndex(),
+                        false);
                 ValueFile syncedEnd = new ValueFile(disk, JournalSyncer.FILE_NAME)) {
             appendOrder(journal, 1, "ACME");
             secondEntryPosition = journal.getEndPosition();

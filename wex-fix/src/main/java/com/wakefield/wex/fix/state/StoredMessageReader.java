@@ -66,7 +66,7 @@ public final class StoredMessageReader {
         RecordBuffer destination = loaded;
         loading = true;
         loadedPosition = NO_POSITION;
-        log.accessFiles(files -> destination.load(files, position, position + RECORD_LENGTH), length -> {
+        log.readFiles(files -> destination.load(files, position, position + RECORD_LENGTH), 0, length -> {
             loading = false;
             if (length == 0) {
                 log.reportDamage(position);

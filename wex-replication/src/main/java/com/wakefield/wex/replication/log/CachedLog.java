@@ -2,7 +2,9 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -16,8 +18,10 @@ public abstract class CachedLog implements AutoCloseable {
     private static final long NO_DAMAGE = -1;
 
     private final SegmentDirectory directory;
+    private final SegmentDirectory pacedDirectory;
     private final LogKind kind;
     private final LogSizes sizes;
+    private final BackgroundFailures failures;
     private final Worker ioWorker;
     private final SegmentFiles workerFiles;
     private final SegmentFiles loopFiles;
@@ -26,14 +30,16 @@ public abstract class CachedLog implements AutoCloseable {
     private long endPosition;
     private long damagedPosition = NO_DAMAGE;
 
-    CachedLog(Disk disk, LogKind kind, LogSizes sizes, Worker ioWorker) {
+    CachedLog(EventLoop loop, Disk disk, LogKind kind, LogSizes sizes, BackgroundFailures failures) {
         this.directory = SegmentDirectory.scanFiles(disk, kind, sizes);
+        this.pacedDirectory = new SegmentDirectory(directory, loop.getIoScheduler());
         this.kind = kind;
         this.sizes = sizes;
-        this.ioWorker = ioWorker;
-        this.workerFiles = new SegmentFiles(directory);
+        this.failures = failures;
+        this.ioWorker = loop.createWorker(kind == LogKind.JOURNAL ? "journal-io" : "output-io");
+        this.workerFiles = new SegmentFiles(pacedDirectory);
         this.loopFiles = new SegmentFiles(directory);
-        this.cache = new RecordBuffer(ByteBuffer.allocateDirect(sizes.cacheLength() + LogRecord.MAX_LENGTH));
+        this.cache = new RecordBuffer(ByteBuffer.allocateDirect(sizes.ringLength() + LogRecord.MAX_LENGTH));
     }
 
     public final LogKind getKind() {
@@ -44,24 +50,44 @@ public abstract class CachedLog implements AutoCloseable {
         return endPosition;
     }
 
-    /** Returns a separate handle on the files. Any thread may call this. */
+    /** Returns the position up to which the records are in the files. Later ones are cached. */
+    public abstract long getWrittenPosition();
+
+    /** Returns a separate, paced handle on the files, for a worker thread. */
     public final SegmentFiles openFiles() {
-        return new SegmentFiles(directory);
+        return new SegmentFiles(pacedDirectory);
     }
 
-    /** Runs {@code task} on the I/O thread, after all earlier writes, and then {@code onComplete} on the event loop. */
-    public final <T> void accessFiles(Function<SegmentFiles, T> task, Consumer<T> onComplete) {
-        ioWorker.submit(() -> task.apply(workerFiles), onComplete);
+    /**
+     * Runs {@code task} on this log's I/O thread, and then {@code onComplete} on the event loop. Callers share that
+     * thread equally if each has one task at a time.
+     *
+     * @param failureResult replaces the result if {@code task} throws
+     */
+    public final <T> void readFiles(Function<SegmentFiles, T> task, T failureResult, Consumer<T> onComplete) {
+        failures.submit(
+                Job.READ, ioWorker, () -> accessFiles(task), onComplete, () -> onComplete.accept(failureResult));
     }
 
-    /** Writes the first {@code length} bytes of {@code records} on the I/O thread. */
-    public final void storeInBackground(RecordBuffer records, int length, Runnable onComplete) {
-        ioWorker.execute(() -> records.store(workerFiles, 0, length), onComplete);
+    /** Writes the first {@code length} bytes of {@code records} over damaged ones, on the I/O thread. */
+    public final void repairRecords(RecordBuffer records, int length, Runnable onComplete, Runnable onFailure) {
+        Function<SegmentFiles, Runnable> task = files -> {
+            records.store(files, 0, length);
+            return onComplete;
+        };
+        failures.submit(Job.REPAIR, ioWorker, () -> accessFiles(task), Runnable::run, onFailure);
     }
 
-    /** Returns whether the record at {@code position} can be read from memory. */
+    public final BackgroundFailures getFailures() {
+        return failures;
+    }
+
+    /** Returns whether the record at {@code position} is read from memory. */
     public final boolean isCached(long position) {
-        return position >= Math.max(cacheStartPosition, endPosition + LogRecord.MAX_LENGTH - sizes.cacheLength());
+        long distance = endPosition - position;
+        return position >= cacheStartPosition
+                && (distance <= sizes.cacheLength() - LogRecord.MAX_LENGTH
+                        || (distance <= sizes.ringLength() && position >= getWrittenPosition()));
     }
 
     /** Returns a view of the cached record at {@code position}, valid until the next call on this log. */
@@ -87,14 +113,18 @@ public abstract class CachedLog implements AutoCloseable {
     }
 
     @Override
-    public final void close() {
+    public void close() {
         workerFiles.close();
         loopFiles.close();
         cache.free();
     }
 
-    final void evictInBackground(String fileName) {
-        ioWorker.execute(() -> directory.getDisk().evictFromCache(fileName));
+    final Worker getIoWorker() {
+        return ioWorker;
+    }
+
+    final SegmentDirectory getPacedDirectory() {
+        return pacedDirectory;
     }
 
     final SegmentDirectory getDirectory() {
@@ -110,7 +140,7 @@ public abstract class CachedLog implements AutoCloseable {
     }
 
     final int getCacheOffset(long position) {
-        return (int) position & (sizes.cacheLength() - 1);
+        return (int) position & (sizes.ringLength() - 1);
     }
 
     /**
@@ -120,7 +150,7 @@ public abstract class CachedLog implements AutoCloseable {
     final int getCachedBatchLength(long position, long limitPosition, int maxLength) {
         int offset = getCacheOffset(position);
         int length = 0;
-        while (position + length < limitPosition && offset + length < sizes.cacheLength()) {
+        while (position + length < limitPosition && offset + length < sizes.ringLength()) {
             LogRecord record = cache.getRecord(offset + length);
             int recordLength = record.getLength();
             boolean isRecordStart = record.getPosition() == position + length
@@ -142,5 +172,15 @@ public abstract class CachedLog implements AutoCloseable {
     final void resetEndPosition(long position) {
         cacheStartPosition = position;
         endPosition = position;
+    }
+
+    private <T> T accessFiles(Function<SegmentFiles, T> task) {
+        try {
+            return task.apply(workerFiles);
+        } catch (RuntimeException e) {
+            // A handle can stay broken, as after a network file system was remounted.
+            workerFiles.close();
+            throw e;
+        }
     }
 }

@@ -15,9 +15,6 @@ final class CompressionJob {
     /** See journal/segment-compression.md for the alternatives. */
     private static final int ZSTD_LEVEL = 1;
 
-    /** Bounds the dirty data that a concurrent sync of the journal can have to wait for. */
-    private static final int BLOCKS_PER_SYNC = 64;
-
     private final SegmentDirectory directory;
     private final String temporaryName;
     private final long segmentPosition;
@@ -41,7 +38,7 @@ final class CompressionJob {
         this.block = new byte[Math.min(directory.getSegmentLength(), BlockIndex.BLOCK_LENGTH)];
         this.frame = new byte[(int) Zstd.compressBound(block.length)];
         this.records = new RecordBuffer(block.length + LogRecord.MAX_LENGTH);
-        directory.getDisk().delete(temporaryName);
+        deleteTemporaryFile();
     }
 
     long getSegmentPosition() {
@@ -51,6 +48,11 @@ final class CompressionJob {
     /** Returns the position of the next record to read. */
     long getRecordPosition() {
         return recordPosition;
+    }
+
+    /** Frees the space of an unfinished job. */
+    void deleteTemporaryFile() {
+        directory.getDisk().delete(temporaryName);
     }
 
     /** Returns true once the compressed file is durable, or false if the next record is damaged. */
@@ -105,8 +107,6 @@ final class CompressionJob {
         target.write(ByteBuffer.wrap(frame, 0, frameLength), fileOffset);
         index.setEndOffset(blockNumber, fileOffset + frameLength);
         blockLength = 0;
-        if (++blockNumber % BLOCKS_PER_SYNC == 0) {
-            target.sync();
-        }
+        blockNumber++;
     }
 }

@@ -6,37 +6,63 @@ import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 
-/** The sequenced inputs of a replica. An entry is written to its file before this class makes it visible. */
+/**
+ * The sequenced inputs of a replica. An entry is part of the journal as soon as it is in the ring buffer. The
+ * {@link JournalWriter} follows, so a stalled disk does not block the event loop.
+ */
 public final class Journal extends CachedLog {
     private final SegmentPreallocator preallocator;
+    private final JournalWriter writer;
+    private final boolean syncBeforeAck;
+    private final int maxBacklog;
     private final LogRecord receivedEntry = new LogRecord();
     private JournalIndex index;
     private int openPayloadLength;
     private long lastTimestampNs;
 
-    /** Opens the journal, extending {@code index} with the intact entries on disk that follow it. */
-    public Journal(EventLoop loop, Disk disk, LogSizes sizes, Worker ioWorker, JournalIndex index) {
-        super(disk, LogKind.JOURNAL, sizes, ioWorker);
+    /**
+     * Opens the journal, extending {@code index} with the intact entries on disk that follow it.
+     *
+     * @param syncBeforeAck false to write each entry on the event loop, which then counts as a copy at once
+     */
+    public Journal(
+            EventLoop loop,
+            Disk disk,
+            LogSizes sizes,
+            BackgroundFailures failures,
+            JournalIndex index,
+            boolean syncBeforeAck) {
+        super(loop, disk, LogKind.JOURNAL, sizes, failures);
         this.index = index;
-        try (JournalReader reader = new JournalReader(openFiles(), index)) {
+        this.syncBeforeAck = syncBeforeAck;
+        this.maxBacklog = sizes.ringLength() - LogRecord.MAX_LENGTH;
+        long snapshotPosition = index.getEndPosition();
+        long lastSyncPosition = JournalSyncer.readLastSyncPosition(disk);
+        long durablePosition = snapshotPosition;
+        try (JournalReader reader = new JournalReader(new SegmentFiles(getDirectory()), index)) {
             for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
                 lastTimestampNs = entry.getTimestampNs();
+                if (entry.getEndPosition() <= lastSyncPosition || getDirectory().mayBeCompressed(entry.getPosition())) {
+                    durablePosition = entry.getEndPosition();
+                }
             }
         }
         resetEndPosition(index.getEndPosition());
+        rewriteEntries(durablePosition);
         // After damage, the end can be in a compressed segment. Decompressing it must not wait for the first append.
         if (getDirectory().mayBeCompressed(getEndPosition())) {
             getDirectory()
                     .openWritable(getDirectory().getSegmentPosition(getEndPosition()))
                     .close();
         }
-        preallocator = new SegmentPreallocator(loop, getDirectory(), getEndPosition());
+        writer = new JournalWriter(loop, getDirectory(), getCache(), sizes.ringLength(), syncBeforeAck);
+        writer.resetPositions(snapshotPosition, getEndPosition());
+        preallocator = new SegmentPreallocator(loop, this);
     }
 
     /** Returns the exception that stops a replica whose unsaved entry at {@code position} is damaged. */
@@ -47,6 +73,25 @@ public final class Journal extends CachedLog {
 
     public JournalIndex getIndex() {
         return index;
+    }
+
+    public boolean isSyncedBeforeAck() {
+        return syncBeforeAck;
+    }
+
+    @Override
+    public long getWrittenPosition() {
+        return writer.getWrittenPosition();
+    }
+
+    /** Returns whether unwritten entries fill the ring buffer. Nothing may be appended while they do. */
+    public boolean isBacklogFull() {
+        return getEndPosition() - getWrittenPosition() > maxBacklog;
+    }
+
+    /** Returns the timestamp of the last entry, or 0 if that precedes the snapshot. */
+    public long getLastTimestampNs() {
+        return lastTimestampNs;
     }
 
     /** Returns how many more bytes of inputs fit in the open entry. */
@@ -66,10 +111,9 @@ public final class Journal extends CachedLog {
         openPayloadLength += length;
     }
 
-    /** Writes the open entry, even if it is empty. */
-    public void sealEntry(long epoch, long wallClockNs) {
+    /** Appends the open entry, even if it is empty. */
+    public void sealEntry(long epoch, long timestampNs) {
         long position = getEndPosition();
-        long timestampNs = Math.max(wallClockNs, lastTimestampNs);
         store(getCache()
                 .seal(
                         getCacheOffset(position),
@@ -87,14 +131,15 @@ public final class Journal extends CachedLog {
     }
 
     /**
-     * Writes entries received from the primary.
+     * Appends entries received from the primary, until the {@linkplain #isBacklogFull backlog is full}. Returns whether
+     * it appended all.
      *
      * @throws ProtocolException if an entry is damaged or does not continue this journal
      */
-    public void appendEntries(DirectBuffer entries, int firstOffset, int totalLength) {
+    public boolean appendEntries(DirectBuffer entries, int firstOffset, int totalLength) {
         int limit = firstOffset + totalLength;
         int offset = firstOffset;
-        while (offset < limit) {
+        while (offset < limit && !isBacklogFull()) {
             int availableLength = Math.min(limit - offset, LogRecord.MAX_LENGTH);
             int length = availableLength < LogRecord.HEADER_LENGTH
                     ? availableLength
@@ -108,24 +153,59 @@ public final class Journal extends CachedLog {
             store(getCache().getRecord(cacheOffset));
             offset += length;
         }
+        return offset == limit;
     }
 
-    /** Removes the entries from {@code position}, which is the start of an entry. This blocks on the disk. */
+    /**
+     * Removes the entries from {@code position}, which is the start of an entry. This blocks on the disk, and requires
+     * {@link JournalSyncer#isIdle}.
+     */
     public void truncate(long position) {
         RecordBuffer removed = new RecordBuffer(LogRecord.MAX_LENGTH);
         if (removed.load(getLoopFiles(), position, getEndPosition()) == 0) {
             throw createDamageException(position);
         }
+        writer.resetPositions(position, position);
         index.removeFrom(removed.getRecord(0));
         getDirectory().truncate(position);
         resetEndPosition(position);
     }
 
-    /** Continues from a snapshot's {@code laterIndex}. The entries in between are missing until they are repaired. */
+    /**
+     * Continues from a snapshot's {@code laterIndex}. The entries in between are missing until they are repaired.
+     * Requires {@link JournalSyncer#isIdle}.
+     */
     public void skipTo(JournalIndex laterIndex) {
+        writer.resetPositions(laterIndex.getEndPosition(), laterIndex.getEndPosition());
         index = laterIndex;
         resetEndPosition(index.getEndPosition());
         preallocator.onAppended(getEndPosition());
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+        super.close();
+    }
+
+    JournalWriter getWriter() {
+        return writer;
+    }
+
+    /**
+     * Linux marks pages clean when it fails to write them. After a failed sync, entries can therefore be readable
+     * although they are not on the disk, and no later sync writes them unless they are modified.
+     */
+    private void rewriteEntries(long startPosition) {
+        RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+        for (long position = startPosition; position < getEndPosition(); ) {
+            int length = batch.load(getLoopFiles(), position, getEndPosition());
+            if (length == 0) {
+                throw createDamageException(position);
+            }
+            batch.store(getLoopFiles(), 0, length);
+            position += length;
+        }
     }
 
     private void store(LogRecord entry) {
@@ -134,9 +214,8 @@ public final class Journal extends CachedLog {
             throw new ProtocolException("the entry at position " + entry.getPosition() + " follows a different entry");
         }
         lastTimestampNs = entry.getTimestampNs();
-        getDirectory().supersedeCompressedSegments(entry.getPosition(), entry.getEndPosition());
-        getCache().store(getLoopFiles(), entry.getOffset(), length);
         advanceEndPosition(length);
+        writer.onAppended(getEndPosition(), getLoopFiles(), getCache());
         preallocator.onAppended(getEndPosition());
     }
 }

@@ -57,6 +57,19 @@ public final class JournalIndex {
                 next == null ? endPosition : next.getValue());
     }
 
+    /** Returns the end of the prefix of this journal that ends at {@code position}. */
+    public JournalEnd getEndAt(long position) {
+        if (position > lastEpochPosition) {
+            return new JournalEnd(lastEpoch, position);
+        }
+        long epoch = startPositionsByEpoch.entrySet().stream()
+                .filter(start -> start.getValue() < position)
+                .mapToLong(Map.Entry::getKey)
+                .max()
+                .orElse(0);
+        return new JournalEnd(epoch, position);
+    }
+
     /** Returns whether a journal that ends at {@code other} is a prefix of this one. */
     public boolean contains(JournalEnd other) {
         JournalEnd end = getEndOfEpoch(other.lastEpoch());

@@ -4,43 +4,55 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Syncs the journal continuously, outside the event loop, and records in a separate file how far it has synced. A
- * journal that is later shorter than that record is known to be damaged.
+ * Starts the {@link JournalWriter} when there is something to sync, and records its progress in a separate file. The
+ * file has two lower bounds: the most advanced end that was ever synced, so that a shorter journal is known to be
+ * damaged; and the end of the last successful sync, after which a start does not trust the page cache.
  */
 public final class JournalSyncer implements AutoCloseable {
     public static final String FILE_NAME = "synced-end";
 
-    private static final long SYNC_INTERVAL_NS = MILLISECONDS.toNanos(9);
+    /** Between writes of the record, and between syncs of the journal unless they precede acknowledgements. */
+    private static final long INTERVAL_NS = MILLISECONDS.toNanos(9);
+
+    private static final long RECORD_SYNC_INTERVAL_NS = MILLISECONDS.toNanos(500);
     private static final long SYNC_TIMEOUT_SECONDS = 20;
 
     private final Disk disk;
     private final Journal journal;
+    private final JournalWriter writer;
     private final boolean syncBeforeAck;
-    private final Worker worker;
-    private final SegmentFiles files;
-    private final ValueFile syncedEndFile;
+    private final Worker recordWorker;
+    private final ValueFile recordFile;
     private JournalEnd syncedEnd;
     private long syncedPosition;
-    private long syncingPosition;
-    private long syncStartNs;
+    private long recordedPosition;
+    private long lastProgressNs;
+    private long lastStartNs;
     private long lastPollNs;
-    private boolean syncing;
+    private long lastRecordWriteNs;
+    private long lastRecordSyncNs;
+    private boolean recordDirty;
+    private boolean recording;
 
-    /** Creates a syncer for a journal that is known to be durable up to {@code syncedPosition}. */
-    public JournalSyncer(Worker worker, Disk disk, Journal journal, long syncedPosition, boolean syncBeforeAck) {
-        this.worker = worker;
+    public JournalSyncer(EventLoop loop, Disk disk, Journal journal) {
         this.disk = disk;
         this.journal = journal;
-        this.syncedPosition = syncedPosition;
-        this.syncBeforeAck = syncBeforeAck;
-        this.files = journal.openFiles();
+        this.writer = journal.getWriter();
+        this.syncBeforeAck = journal.isSyncedBeforeAck();
+        this.recordWorker = loop.createWorker("journal-record");
+        this.recordFile = new ValueFile(disk, FILE_NAME);
         this.syncedEnd = readSyncedEnd(disk);
-        this.syncedEndFile = new ValueFile(disk, FILE_NAME);
+        this.syncedPosition = writer.getSyncedPosition();
+        this.recordedPosition = syncedPosition;
+        if (readLastSyncPosition(disk) > journal.getEndPosition()) {
+            storeRecord();
+        }
     }
 
     /** Returns a lower bound of what the journal on {@code disk} holds unless it is damaged. */
@@ -49,68 +61,97 @@ public final class JournalSyncer implements AutoCloseable {
         return new JournalEnd(values[0], values[1]);
     }
 
+    /** Returns a lower bound of the end of the last successful sync of the journal on {@code disk}. */
+    static long readLastSyncPosition(Disk disk) {
+        long[] values = ValueFile.read(disk, FILE_NAME, 3);
+        return values[1] - values[2];
+    }
+
     /** Returns the most advanced end that was ever synced and not deliberately truncated. */
     public JournalEnd getSyncedEnd() {
+        JournalEnd end = journal.getIndex().getEndAt(getSyncedPosition());
+        if (end.isAfter(syncedEnd)) {
+            syncedEnd = end;
+        }
         return syncedEnd;
+    }
+
+    public long getSyncedPosition() {
+        return writer.getSyncedPosition();
     }
 
     /** Returns the position up to which this journal counts as a copy. */
     public long getStoredPosition() {
-        return syncBeforeAck ? syncedPosition : journal.getEndPosition();
+        return syncBeforeAck ? getSyncedPosition() : journal.getEndPosition();
+    }
+
+    /** Returns whether the whole journal is synced and no thread uses its end. Only then may the end be moved. */
+    public boolean isIdle() {
+        return !writer.isRunning() && !recording && getSyncedPosition() == journal.getEndPosition();
     }
 
     /** Starts a sync if one is due. */
     public void poll(long nowNs) {
-        if (syncing) {
-            // A gap between polls means that the whole process was paused, which says nothing about the disk.
-            if (nowNs - lastPollNs > SECONDS.toNanos(1)) {
-                syncStartNs = nowNs;
-            } else if (nowNs - syncStartNs > SECONDS.toNanos(SYNC_TIMEOUT_SECONDS)) {
-                throw new UncheckedIOException(new IOException("the disk of " + disk
-                        + " is too slow: a sync has taken more than " + SYNC_TIMEOUT_SECONDS + " s"));
-            }
-        } else if (syncedPosition < journal.getEndPosition()
-                && (syncBeforeAck || nowNs - syncStartNs >= SYNC_INTERVAL_NS)) {
-            syncStartNs = nowNs;
-            startSync(syncedPosition, journal.getIndex().getEnd());
+        boolean running = writer.isRunning();
+        long position = getSyncedPosition();
+        // A gap between polls means that the whole process was paused, which says nothing about the disk.
+        if (!running || position != syncedPosition || nowNs - lastPollNs > SECONDS.toNanos(1)) {
+            lastProgressNs = nowNs;
+        } else if (nowNs - lastProgressNs > SECONDS.toNanos(SYNC_TIMEOUT_SECONDS)) {
+            throw new UncheckedIOException(new IOException(
+                    "the disk of " + disk + " is too slow: a sync has taken more than " + SYNC_TIMEOUT_SECONDS + " s"));
         }
+        syncedPosition = position;
         lastPollNs = nowNs;
+        if (!running && position < journal.getEndPosition() && (syncBeforeAck || nowNs - lastStartNs >= INTERVAL_NS)) {
+            lastStartNs = nowNs;
+            writer.start();
+        }
+        if (!recording) {
+            updateRecord(nowNs);
+        }
     }
 
-    /** Call this after truncating the journal. */
+    /** Call this after truncating the journal. This blocks on the disk. */
     public void onJournalTruncated() {
-        syncedPosition = Math.min(syncedPosition, journal.getEndPosition());
-        syncingPosition = syncedPosition;
         syncedEnd = JournalEnd.EMPTY;
-        worker.execute(() -> {
-            syncedEndFile.write(0, 0);
-            syncedEndFile.sync();
-        });
+        syncedPosition = getSyncedPosition();
+        storeRecord();
     }
 
     @Override
     public void close() {
-        files.close();
-        syncedEndFile.close();
+        recordFile.close();
     }
 
-    private void startSync(long startPosition, JournalEnd end) {
-        boolean extendsRecord = end.isAfter(syncedEnd);
-        syncing = true;
-        syncingPosition = end.position();
-        worker.execute(
-                () -> {
-                    files.sync(startPosition, end.position());
-                    if (extendsRecord) {
-                        syncedEndFile.write(end.lastEpoch(), end.position());
-                    }
-                },
-                () -> {
-                    syncing = false;
-                    if (extendsRecord && syncingPosition == end.position()) {
-                        syncedEnd = end;
-                    }
-                    syncedPosition = syncingPosition;
-                });
+    private void updateRecord(long nowNs) {
+        if (recordDirty && nowNs - lastRecordSyncNs >= RECORD_SYNC_INTERVAL_NS) {
+            recordDirty = false;
+            lastRecordSyncNs = nowNs;
+            submitRecordTask(recordFile::sync);
+        } else if (recordedPosition != syncedPosition && nowNs - lastRecordWriteNs >= INTERVAL_NS) {
+            JournalEnd end = getSyncedEnd();
+            long position = syncedPosition;
+            recordedPosition = position;
+            recordDirty = true;
+            lastRecordWriteNs = nowNs;
+            submitRecordTask(() -> writeRecord(end, position));
+        }
+    }
+
+    private void submitRecordTask(Runnable task) {
+        recording = true;
+        recordWorker.execute(task, () -> recording = false);
+    }
+
+    private void storeRecord() {
+        recordedPosition = syncedPosition;
+        writeRecord(syncedEnd, recordedPosition);
+        recordFile.sync();
+    }
+
+    /** The last sync is behind {@code end} only while a damaged journal is repaired, so it is stored as a distance. */
+    private void writeRecord(JournalEnd end, long lastSyncPosition) {
+        recordFile.write(end.lastEpoch(), end.position(), end.position() - lastSyncPosition);
     }
 }

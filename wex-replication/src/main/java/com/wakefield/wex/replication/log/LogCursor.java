@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogCursor {
     private static final long DAMAGE_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
+    private static final int READ_ERROR = -1;
 
     /** Consumes whole, consecutive records. */
     @FunctionalInterface
@@ -95,14 +96,17 @@ public final class LogCursor {
         }
         RecordBuffer destination = loaded;
         nextLoadNs = Long.MAX_VALUE;
-        log.accessFiles(files -> destination.load(files, startPosition, limitPosition), this::onLoaded);
+        log.readFiles(files -> destination.load(files, startPosition, limitPosition), READ_ERROR, this::onLoaded);
     }
 
     private void onLoaded(int length) {
-        loadedLength = length;
+        loadedLength = Math.max(0, length);
         nextLoadNs = 0;
-        if (length == 0) {
-            log.reportDamage(position);
+        if (length <= 0) {
+            // A repair has to read the compressed segment too. Its archive may only be unavailable for now.
+            if (length == 0 || !log.getDirectory().mayBeCompressed(position)) {
+                log.reportDamage(position);
+            }
             nextLoadNs = loop.getNowNs() + DAMAGE_RETRY_DELAY_NS;
         }
     }

@@ -8,15 +8,26 @@ import org.agrona.BitUtil;
  * stored format.
  *
  * @param segmentLength bytes per file
- * @param cacheLength bytes of the log's end that stay in memory; a power of two of at least 64 KiB
+ * @param cacheLength bytes of the log's end that are read from memory; a power of two of at least 64 KiB
+ * @param ringLength bytes of the log's end that may be unwritten; a power of two of at least {@code cacheLength}
  */
-public record LogSizes(int segmentLength, int cacheLength) {
+public record LogSizes(int segmentLength, int cacheLength, int ringLength) {
     public static final LogSizes DEFAULTS = new LogSizes(64 << 20, 16 << 20);
+
+    private static final int MIN_DEFAULT_RING_LENGTH = 512 * 1024;
 
     public LogSizes {
         if (segmentLength <= 0 || !BitUtil.isPowerOfTwo(cacheLength) || cacheLength < 2 * LogRecord.MAX_LENGTH) {
             throw new IllegalArgumentException("segmentLength " + segmentLength + " must be positive, and cacheLength "
                     + cacheLength + " a power of two of at least " + 2 * LogRecord.MAX_LENGTH);
         }
+        if (!BitUtil.isPowerOfTwo(ringLength) || ringLength < cacheLength) {
+            throw new IllegalArgumentException(
+                    "ringLength " + ringLength + " must be a power of two of at least cacheLength " + cacheLength);
+        }
+    }
+
+    public LogSizes(int segmentLength, int cacheLength) {
+        this(segmentLength, cacheLength, Math.max(cacheLength, MIN_DEFAULT_RING_LENGTH));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -23,20 +24,26 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private static final long EVICTION_INTERVAL_BYTES = 4 << 20;
     private static final long MAX_EVICTION_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
+    private final Worker writeWorker;
+    private final SegmentFiles writeFiles;
     private final RecordBuffer writeBuffer;
     private final int writeLength;
     private final int maxBacklog;
     private long submittedPosition;
+    private long writeStartPosition;
+    private long syncStartPosition;
     private long lastWriteNs;
     private long evictionPosition;
     private long evictionNs;
     private boolean writing;
 
-    public OutputLog(Disk disk, LogSizes sizes, Worker ioWorker) {
-        super(disk, LogKind.OUTPUT, sizes, ioWorker);
+    public OutputLog(EventLoop loop, Disk disk, LogSizes sizes, BackgroundFailures failures) {
+        super(loop, disk, LogKind.OUTPUT, sizes, failures);
+        writeWorker = loop.createWorker("output-writer");
+        writeFiles = openFiles();
         writeLength = Math.min(MAX_WRITE_LENGTH, sizes.cacheLength() / 2);
         writeBuffer = new RecordBuffer(writeLength);
-        maxBacklog = sizes.cacheLength() - LogRecord.MAX_LENGTH;
+        maxBacklog = sizes.ringLength() - LogRecord.MAX_LENGTH;
     }
 
     @Override
@@ -56,9 +63,27 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         return position;
     }
 
-    /** Returns the position up to which {@link #accessFiles} finds the records on disk. Later ones are cached. */
-    public long getSubmittedPosition() {
-        return submittedPosition;
+    @Override
+    public long getWrittenPosition() {
+        return writing ? writeStartPosition : submittedPosition;
+    }
+
+    /** Returns whether to apply no more entries for now, so that {@link #append} has room without blocking. */
+    public boolean isBacklogFull() {
+        return getEndPosition() - getWrittenPosition() > maxBacklog / 2;
+    }
+
+    /** Returns whether the backlog is full, and one write has taken longer than any may be postponed. */
+    public boolean isStalled(long nowNs) {
+        return isBacklogFull() && writing && nowNs - lastWriteNs > MAX_WRITE_DELAY_NS;
+    }
+
+    /** Syncs the written records. A failure stops the replica: the page cache would hide which ones are lost. */
+    public void syncInBackground(Runnable onComplete) {
+        long startPosition = syncStartPosition;
+        long endPosition = getWrittenPosition();
+        syncStartPosition = endPosition;
+        writeWorker.execute(() -> writeFiles.sync(startPosition, endPosition), onComplete);
     }
 
     /** Starts a background write if one is due. */
@@ -67,10 +92,11 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         if (!writing && backlog > 0 && (backlog >= writeLength / 8 || nowNs - lastWriteNs > MAX_WRITE_DELAY_NS)) {
             int length = getCachedBatchLength(submittedPosition, getEndPosition(), writeLength);
             writeBuffer.getBuffer().putBytes(0, getCache().getBuffer(), getCacheOffset(submittedPosition), length);
+            writeStartPosition = submittedPosition;
             submittedPosition += length;
             lastWriteNs = nowNs;
             writing = true;
-            storeInBackground(writeBuffer, length, () -> writing = false);
+            writeWorker.execute(() -> writeBuffer.store(writeFiles, 0, length), () -> writing = false);
             evictDuringSurge(nowNs);
         }
     }
@@ -79,6 +105,13 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     public void skipTo(long position) {
         resetEndPosition(position);
         submittedPosition = position;
+        syncStartPosition = position;
+    }
+
+    @Override
+    public void close() {
+        writeFiles.close();
+        super.close();
     }
 
     /** At lower rates, compression deletes the raw files soon enough to keep the page cache from growing. */
@@ -87,11 +120,12 @@ public final class OutputLog extends CachedLog implements OutputAppender {
             return;
         }
         if (nowNs - evictionNs < MAX_EVICTION_INTERVAL_NS) {
-            // An eviction only starts to write the dirty pages, so each range needs two.
+            // An eviction skips dirty pages, so the end of the previous segment needs another.
             Stream.of(Math.max(0, evictionPosition - 2 * EVICTION_INTERVAL_BYTES), submittedPosition)
                     .map(getDirectory()::getRawName)
                     .distinct()
-                    .forEach(this::evictInBackground);
+                    .forEach(name ->
+                            writeWorker.execute(() -> getDirectory().getDisk().evictFromCache(name)));
         }
         evictionPosition = submittedPosition;
         evictionNs = nowNs;

@@ -91,6 +91,11 @@ public final class RecordBuffer {
         return getRecord(offset);
     }
 
+    /** Returns an object for another thread to access the same memory with. */
+    RecordBuffer createView() {
+        return new RecordBuffer(byteBuffer.duplicate().clear());
+    }
+
     void free() {
         buffer.wrap(new byte[0]);
         BufferUtil.free(byteBuffer);

@@ -1,8 +1,9 @@
 package com.wakefield.wex.replication.log;
 
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
-import java.io.UncheckedIOException;
+import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -19,13 +20,38 @@ public final class SegmentArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
     private final SegmentDirectory directory;
+    private final Worker worker;
+    private final BackgroundFailures failures;
+    private long requestedPosition;
+    private boolean requested;
+    private boolean running;
 
-    SegmentArchiver(SegmentDirectory directory) {
+    SegmentArchiver(SegmentDirectory directory, Worker worker, BackgroundFailures failures) {
         this.directory = directory;
+        this.worker = worker;
+        this.failures = failures;
+    }
+
+    /** Starts to move the compressed segments that start before {@code limitPosition}. */
+    void moveSegments(long limitPosition) {
+        requestedPosition = limitPosition;
+        requested = running;
+        if (!running) {
+            running = true;
+            failures.submit(
+                    Job.ARCHIVE, worker, () -> moveSegment(limitPosition), this::onAttempt, () -> running = false);
+        }
+    }
+
+    private void onAttempt(boolean moved) {
+        running = false;
+        if (moved || requested) {
+            moveSegments(requestedPosition);
+        }
     }
 
     /** Moves the first compressed segment that starts before {@code limitPosition}. Returns whether it moved one. */
-    boolean moveSegment(long limitPosition) {
+    private boolean moveSegment(long limitPosition) {
         Optional<Disk> archive = directory.findArchive();
         if (archive.isEmpty()) {
             return false;
@@ -38,14 +64,8 @@ public final class SegmentArchiver {
             return false;
         }
         String name = directory.getCompressedName(segmentPosition);
-        try {
-            directory.getDisk().openReadOnly(name).ifPresent(source -> moveFile(source, name, archive.get()));
-            return true;
-        } catch (UncheckedIOException e) {
-            LOG.warn(
-                    "cannot move {} to {}, so it stays in the data directory: {}", name, archive.get(), e.getMessage());
-            return false;
-        }
+        directory.getDisk().openReadOnly(name).ifPresent(source -> moveFile(source, name, archive.get()));
+        return true;
     }
 
     private void moveFile(DiskFile source, String name, Disk archive) {

@@ -4,13 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Worker;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compresses and archives the closed segments of one log on a background thread, oldest first. */
+/** Compresses and archives the closed segments of one log, oldest first. */
 public final class SegmentCompressor {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCompressor.class);
     private static final long DAMAGE_RETRY_DELAY_NS = MILLISECONDS.toNanos(20);
@@ -26,6 +29,7 @@ public final class SegmentCompressor {
     private final SegmentArchiver archiver;
     private final Worker worker;
     private @Nullable CompressionJob suspendedJob;
+    private @Nullable CompressionJob completedJob;
     private long closedPosition;
     private long lastJobPosition;
     private long maxDeferredBytes;
@@ -33,11 +37,13 @@ public final class SegmentCompressor {
     private long delayNs;
     private boolean running;
 
-    public SegmentCompressor(CachedLog log, Worker worker) {
+    /** {@code archiveWorker} is separate, so that an archive that hangs does not stop the compression. */
+    public SegmentCompressor(CachedLog log, Worker worker, Worker archiveWorker) {
         this.log = log;
-        this.directory = log.getDirectory();
-        this.archiver = new SegmentArchiver(directory);
+        this.directory = log.getPacedDirectory();
+        this.archiver = new SegmentArchiver(directory, archiveWorker, log.getFailures());
         this.worker = worker;
+        this.maxDeferredBytes = computeMaxDeferredBytes();
     }
 
     /**
@@ -48,28 +54,27 @@ public final class SegmentCompressor {
     public void poll(long nowNs, long finalPosition, boolean surging) {
         if (finalPosition - closedPosition >= directory.getSegmentLength()) {
             closedPosition = directory.getSegmentPosition(finalPosition);
-            maxDeferredBytes = directory.getDisk().getFreeBytes() / FREE_SPACE_DIVISOR;
             delayNs = 0;
+            worker.submit(this::computeMaxDeferredBytes, byteCount -> maxDeferredBytes = byteCount);
         }
         boolean deferred = surging && closedPosition - lastJobPosition < maxDeferredBytes;
         if (running || deferred || nowNs - lastStartNs < delayNs) {
             return;
         }
-        long limitPosition = closedPosition;
         running = true;
         lastStartNs = nowNs;
         delayNs = SCAN_INTERVAL_NS;
-        // Passing through the I/O thread waits for the writes that are already submitted.
-        log.accessFiles(files -> limitPosition, this::selectJob);
-    }
-
-    private void selectJob(long limitPosition) {
+        archiver.moveSegments(closedPosition);
         if (suspendedJob != null) {
             runJob(suspendedJob);
         } else {
-            worker.submit(
-                    () -> createJob(limitPosition), job -> job.ifPresentOrElse(this::runJob, this::archiveSegment));
+            long limitPosition = closedPosition;
+            submit(worker, () -> createJob(limitPosition), job -> job.ifPresentOrElse(this::runJob, this::finishRun));
         }
+    }
+
+    private long computeMaxDeferredBytes() {
+        return directory.getDisk().getFreeBytes() / FREE_SPACE_DIVISOR;
     }
 
     /** A segment's first record is known from its predecessor's index, so a predecessor without one goes first. */
@@ -77,6 +82,11 @@ public final class SegmentCompressor {
         long segmentPosition = directory.listRawSegments().findFirst().orElse(limitPosition);
         if (segmentPosition >= limitPosition) {
             return Optional.empty();
+        }
+        // The predecessor may already be in an archive that cannot be read.
+        if (completedJob != null
+                && completedJob.getSegmentPosition() + directory.getSegmentLength() == segmentPosition) {
+            return Optional.of(new CompressionJob(directory, segmentPosition, completedJob.getRecordPosition()));
         }
         for (; segmentPosition > 0; segmentPosition -= directory.getSegmentLength()) {
             try (CompressedSegment previous =
@@ -93,16 +103,26 @@ public final class SegmentCompressor {
     private void runJob(CompressionJob job) {
         suspendedJob = null;
         lastJobPosition = job.getSegmentPosition();
-        worker.submit(job::compressRecords, complete -> {
+        submit(worker, () -> compressRecords(job), complete -> {
             if (complete) {
-                log.accessFiles(files -> detachRawFile(job.getSegmentPosition()), this::releaseRawFile);
+                completedJob = job;
+                submit(log.getIoWorker(), () -> detachRawFile(job.getSegmentPosition()), this::releaseRawFile);
             } else {
                 log.reportDamage(job.getRecordPosition());
                 suspendedJob = job;
                 delayNs = DAMAGE_RETRY_DELAY_NS;
-                running = false;
+                finishRun();
             }
         });
+    }
+
+    private static boolean compressRecords(CompressionJob job) {
+        try {
+            return job.compressRecords();
+        } catch (RuntimeException e) {
+            job.deleteTemporaryFile();
+            throw e;
+        }
     }
 
     /** Runs on the I/O thread, the only writer of closed segments, so that no repair writes to a recycled file. */
@@ -118,22 +138,26 @@ public final class SegmentCompressor {
     }
 
     private void releaseRawFile(String name) {
+        Runnable task = () -> {
+            if (log.getKind() == LogKind.JOURNAL) {
+                SegmentPreallocator.offerFile(directory.getDisk(), name);
+            }
+            directory.getDisk().delete(name);
+        };
         delayNs = 0;
-        worker.execute(
-                () -> {
-                    if (log.getKind() == LogKind.JOURNAL) {
-                        SegmentPreallocator.offerFile(directory.getDisk(), name);
-                    }
-                    directory.getDisk().delete(name);
-                },
-                this::archiveSegment);
+        log.getFailures().execute(Job.COMPRESSION, worker, task, this::finishRun, this::onFailure);
     }
 
-    private void archiveSegment() {
-        long limitPosition = closedPosition;
-        worker.submit(() -> archiver.moveSegment(limitPosition), moved -> {
-            delayNs = moved ? 0 : delayNs;
-            running = false;
-        });
+    private <T> void submit(Worker taskWorker, Supplier<T> task, Consumer<T> onComplete) {
+        log.getFailures().submit(Job.COMPRESSION, taskWorker, task, onComplete, this::onFailure);
+    }
+
+    private void onFailure() {
+        delayNs = BackgroundFailures.RETRY_DELAY_NS;
+        finishRun();
+    }
+
+    private void finishRun() {
+        running = false;
     }
 }

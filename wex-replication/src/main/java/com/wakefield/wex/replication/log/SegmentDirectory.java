@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.IoScheduler;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -28,13 +29,30 @@ final class SegmentDirectory {
     private final Disk disk;
     private final String logName;
     private final int segmentLength;
-    private final AtomicLong compressedEndPosition = new AtomicLong();
-    private final AtomicLong transitionCount = new AtomicLong();
+    private final AtomicLong compressedEndPosition;
+    private final AtomicLong transitionCount;
+    private final Object creationLock;
+    private final Object decompressionLock;
 
     SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
         this.disk = disk;
         this.logName = kind == LogKind.JOURNAL ? "journal" : "output";
         this.segmentLength = sizes.segmentLength();
+        this.compressedEndPosition = new AtomicLong();
+        this.transitionCount = new AtomicLong();
+        this.creationLock = new Object();
+        this.decompressionLock = new Object();
+    }
+
+    /** Creates a view of {@code directory} that shares its state, and whose file access {@code scheduler} paces. */
+    SegmentDirectory(SegmentDirectory directory, IoScheduler scheduler) {
+        this.disk = scheduler.createPacedDisk(directory.disk);
+        this.logName = directory.logName;
+        this.segmentLength = directory.segmentLength;
+        this.compressedEndPosition = directory.compressedEndPosition;
+        this.transitionCount = directory.transitionCount;
+        this.creationLock = directory.creationLock;
+        this.decompressionLock = directory.decompressionLock;
     }
 
     /** Lists the files, so that later writes at the end of the log need not access the archive. */
@@ -127,12 +145,28 @@ final class SegmentDirectory {
         if (mayBeCompressed(segmentPosition) && !disk.exists(getRawName(segmentPosition))) {
             decompressSegment(segmentPosition);
         }
-        return disk.open(getRawName(segmentPosition));
+        synchronized (creationLock) {
+            return disk.open(getRawName(segmentPosition));
+        }
+    }
+
+    /** Returns whether the segment that holds {@code position} certainly exists in no form. */
+    boolean isMissing(long position) {
+        return !mayBeCompressed(position) && !disk.exists(getRawName(position));
+    }
+
+    /** Renames the file {@code name} to the segment that holds {@code position}, unless that exists. */
+    void installSegment(String name, long position) {
+        synchronized (creationLock) {
+            if (isMissing(position)) {
+                disk.rename(name, getRawName(position));
+            }
+        }
     }
 
     /**
      * Creates an empty raw file for each compressed segment that starts in a range about to be appended. Appends
-     * rewrite the whole segment, so the event loop need not wait for its decompression.
+     * rewrite the whole segment, so they need not wait for its decompression.
      */
     void supersedeCompressedSegments(long startPosition, long endPosition) {
         long limitPosition = Math.min(endPosition, compressedEndPosition.get());
@@ -169,7 +203,13 @@ final class SegmentDirectory {
                 });
     }
 
-    private synchronized void decompressSegment(long segmentPosition) {
+    private void decompressSegment(long segmentPosition) {
+        synchronized (decompressionLock) {
+            writeRawForm(segmentPosition);
+        }
+    }
+
+    private void writeRawForm(long segmentPosition) {
         try (CompressedSegment segment = openCompressed(segmentPosition)) {
             if (segment == null || disk.exists(getRawName(segmentPosition))) {
                 return;

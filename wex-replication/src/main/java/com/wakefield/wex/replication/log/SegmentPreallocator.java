@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.log;
 
+import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;
@@ -19,11 +20,9 @@ final class SegmentPreallocator {
     private static final String RECYCLED_FILE_NAME = "recycled-segment.tmp";
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
 
-    /** Bounds the zeros that a sync of the journal waits for, and how long this thread holds its CPU. */
-    private static final int ZEROS_PER_SYNC = 512 * 1024;
-
     private final Disk disk;
     private final SegmentDirectory directory;
+    private final BackgroundFailures failures;
     private final int segmentLength;
     private final Worker worker;
     private long endPosition;
@@ -31,18 +30,19 @@ final class SegmentPreallocator {
     private long fillDeadlinePosition = Long.MAX_VALUE;
     private volatile boolean fillOverdue;
 
-    SegmentPreallocator(EventLoop loop, SegmentDirectory directory, long endPosition) {
+    SegmentPreallocator(EventLoop loop, CachedLog journal) {
+        this.directory = journal.getPacedDirectory();
         this.disk = directory.getDisk();
-        this.directory = directory;
+        this.failures = journal.getFailures();
         this.segmentLength = directory.getSegmentLength();
         this.worker = loop.createWorker("journal-preallocator");
         // A power loss can undo the renaming of a spare file that entries were then written to.
         disk.delete(SPARE_FILE_NAME);
-        if (isMissing(endPosition)) {
-            writeSpareFile(Integer.MAX_VALUE);
-            renameSpareFile(endPosition);
+        if (directory.isMissing(journal.getEndPosition())) {
+            writeSpareFile(journal.getDirectory());
+            directory.installSegment(SPARE_FILE_NAME, journal.getEndPosition());
         }
-        onAppended(endPosition);
+        onAppended(journal.getEndPosition());
     }
 
     /** Takes the raw file {@code name} for recycling, unless another is waiting. This blocks on the disk. */
@@ -58,8 +58,11 @@ final class SegmentPreallocator {
             nextCheckPosition = Long.MAX_VALUE;
             fillDeadlinePosition = endPosition + segmentLength / 4 * 3L;
             fillOverdue = false;
-            worker.execute(() -> evictSegmentsBefore(directory.getSegmentPosition(newEndPosition)));
-            worker.execute(() -> writeSpareFile(ZEROS_PER_SYNC), this::onSpareFileWritten);
+            Runnable task = () -> {
+                evictSegmentsBefore(directory.getSegmentPosition(newEndPosition));
+                writeSpareFile(directory);
+            };
+            failures.execute(Job.PREALLOCATION, worker, task, this::installSpareFile, this::awaitNextSegment);
         } else if (endPosition >= fillDeadlinePosition) {
             fillDeadlinePosition = Long.MAX_VALUE;
             fillOverdue = true;
@@ -75,15 +78,15 @@ final class SegmentPreallocator {
                 .forEach(disk::evictFromCache);
     }
 
-    private void writeSpareFile(int zerosPerSync) {
+    private void writeSpareFile(SegmentDirectory target) {
         if (disk.exists(RECYCLED_FILE_NAME)) {
             disk.rename(RECYCLED_FILE_NAME, SPARE_FILE_NAME);
             // A power loss must not restore the file's earlier name once it is overwritten.
             disk.syncDirectory();
-            loadSpareFile();
+            loadSpareFile(target.getDisk());
         }
-        try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
-            fillWithZeros(file, zerosPerSync);
+        try (DiskFile file = target.getDisk().open(SPARE_FILE_NAME)) {
+            fillWithZeros(file);
             if (file.getSize() < segmentLength) {
                 file.write(ByteBuffer.allocate(1), segmentLength - 1);
             }
@@ -91,42 +94,39 @@ final class SegmentPreallocator {
         }
     }
 
-    private void fillWithZeros(DiskFile file, int zerosPerSync) {
+    private void fillWithZeros(DiskFile file) {
         ByteBuffer zeros = ZEROS.duplicate();
         int fileOffset = (int) file.getSize();
         while (fileOffset < segmentLength && !fillOverdue) {
             int length = Math.min(zeros.capacity(), segmentLength - fileOffset);
             file.write(zeros.position(0).limit(length), fileOffset);
             fileOffset += length;
-            if (fileOffset % zerosPerSync == 0) {
-                file.sync();
-            }
         }
     }
 
-    /** An append to a page that has been evicted would block the event loop on reading it. */
-    private void loadSpareFile() {
+    /** An append to a page that has been evicted would have to wait for reading it. */
+    private void loadSpareFile(Disk source) {
         ByteBuffer chunk = ByteBuffer.allocate(ZEROS.capacity());
-        try (DiskFile file = disk.open(SPARE_FILE_NAME)) {
+        try (DiskFile file = source.open(SPARE_FILE_NAME)) {
             for (int fileOffset = 0; fileOffset < file.getSize(); fileOffset += chunk.capacity()) {
                 file.read(chunk.clear(), fileOffset);
             }
         }
     }
 
-    // The event loop renames, because it also creates a segment that it reaches before the spare file is ready.
-    private void onSpareFileWritten() {
-        nextCheckPosition = endPosition - endPosition % segmentLength + segmentLength;
-        renameSpareFile(nextCheckPosition);
+    private void installSpareFile() {
+        awaitNextSegment();
+        long position = nextCheckPosition;
+        failures.execute(
+                Job.PREALLOCATION,
+                worker,
+                () -> directory.installSegment(SPARE_FILE_NAME, position),
+                () -> {},
+                () -> {});
     }
 
-    private void renameSpareFile(long position) {
-        if (isMissing(position)) {
-            disk.rename(SPARE_FILE_NAME, directory.getRawName(position));
-        }
-    }
-
-    private boolean isMissing(long position) {
-        return !directory.mayBeCompressed(position) && !disk.exists(directory.getRawName(position));
+    /** Without a spare file, the journal's writer creates the segment. */
+    private void awaitNextSegment() {
+        nextCheckPosition = directory.getSegmentPosition(endPosition) + segmentLength;
     }
 }

@@ -3,11 +3,13 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.zip.CRC32C;
 
 /**
  * A few numbers in a file that fits one disk sector, so that overwriting it is atomic: a CRC-32C, the format version,
- * and the values, all big-endian. A missing or damaged file reads as zeros, like an empty disk.
+ * and the values, all big-endian. A missing or damaged file reads as zeros, like an empty disk. So do values after
+ * those that the file has.
  */
 public final class ValueFile implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
@@ -26,7 +28,8 @@ public final class ValueFile implements AutoCloseable {
         ByteBuffer bytes = readBytes(disk, name);
         if (isIntact(bytes)) {
             FormatVersions.check(name, bytes.getInt(Integer.BYTES), FORMAT_VERSION);
-            bytes.position(HEADER_LENGTH).asLongBuffer().get(values);
+            LongBuffer storedValues = bytes.position(HEADER_LENGTH).asLongBuffer();
+            storedValues.get(values, 0, Math.min(valueCount, storedValues.remaining()));
         }
         return values;
     }

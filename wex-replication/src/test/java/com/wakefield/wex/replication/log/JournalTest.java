@@ -13,6 +13,7 @@ import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -38,7 +39,8 @@ class JournalTest {
     @BeforeEach
     void openJournal() {
         process = host.startProcess();
-        journal = new Journal(process.getLoop(), disk, SIZES, process.getLoop().createWorker("io"), new JournalIndex());
+        EventLoop loop = process.getLoop();
+        journal = new Journal(loop, disk, SIZES, new BackgroundFailures(loop), new JournalIndex(), false);
         process.addExitHook(journal::close);
     }
 
@@ -254,8 +256,10 @@ class JournalTest {
     }
 
     private void runCompressor(boolean surging) {
-        SegmentCompressor compressor =
-                new SegmentCompressor(journal, process.getLoop().createWorker("compressor"));
+        SegmentCompressor compressor = new SegmentCompressor(
+                journal,
+                process.getLoop().createWorker("compressor"),
+                process.getLoop().createWorker("archiver"));
         process.getLoop()
                 .createTimer(() -> compressor.poll(process.getLoop().getNowNs(), journal.getEndPosition(), surging))
                 .scheduleRepeating(MILLISECONDS.toNanos(1));

@@ -1,0 +1,119 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+
+/**
+ * The journal's thread. It writes the entries in the journal's ring buffer, syncs them, and repeats that without
+ * involving the event loop until it has caught up. Whatever is appended during one sync forms the next batch.
+ *
+ * <p>Only the event loop sets {@code running}, and only the thread clears it. While it is clear, the loop owns every
+ * field. The write and the sync are separate tasks, so that the simulator can interleave other events with them.
+ */
+final class JournalWriter implements AutoCloseable {
+    private final EventLoop loop;
+    private final Worker worker;
+    private final SegmentDirectory directory;
+    private final SegmentFiles files;
+    private final RecordBuffer ring;
+    private final int ringLength;
+    private final boolean syncBeforeAck;
+    private final Runnable writeTask = this::writeEntries;
+    private final Runnable syncTask = this::syncEntries;
+    private final Runnable completionTask = this::completeSync;
+    private volatile long endPosition;
+    private volatile long writtenPosition;
+    private volatile long syncedPosition;
+    private volatile boolean running;
+    private long syncingPosition;
+
+    /** Without {@code syncBeforeAck}, the event loop writes the entries, and each {@link #start} makes one sync. */
+    JournalWriter(
+            EventLoop loop, SegmentDirectory directory, RecordBuffer ring, int ringLength, boolean syncBeforeAck) {
+        this.loop = loop;
+        this.worker = loop.createWorker("journal-writer");
+        this.directory = directory;
+        this.files = new SegmentFiles(directory);
+        this.ring = ring.createView();
+        this.ringLength = ringLength;
+        this.syncBeforeAck = syncBeforeAck;
+    }
+
+    long getWrittenPosition() {
+        return writtenPosition;
+    }
+
+    long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    /** Announces that the ring buffer holds the entries up to {@code position}. */
+    void onAppended(long position, SegmentFiles loopFiles, RecordBuffer loopRing) {
+        endPosition = position;
+        if (!syncBeforeAck) {
+            writeUpTo(position, loopFiles, loopRing);
+        }
+    }
+
+    /** Requires that the thread is not {@linkplain #isRunning running}. */
+    void start() {
+        running = true;
+        worker.execute(syncBeforeAck ? writeTask : syncTask);
+    }
+
+    /** Moves to a journal that is written up to {@code newEndPosition} and synced up to {@code newSyncedPosition}. */
+    void resetPositions(long newSyncedPosition, long newEndPosition) {
+        if (running) {
+            throw new IllegalStateException("cannot move the journal's end to " + newEndPosition + " during a sync");
+        }
+        endPosition = newEndPosition;
+        writtenPosition = newEndPosition;
+        syncedPosition = newSyncedPosition;
+    }
+
+    @Override
+    public void close() {
+        files.close();
+    }
+
+    private void writeEntries() {
+        writeUpTo(endPosition, files, ring);
+        worker.execute(syncTask);
+    }
+
+    private void writeUpTo(long limitPosition, SegmentFiles target, RecordBuffer source) {
+        for (long position = writtenPosition; position < limitPosition; position = writtenPosition) {
+            int offset = (int) position & (ringLength - 1);
+            int length = 0;
+            // An entry that crosses the end of the ring continues in the margin, and its successor is at the start.
+            while (position + length < limitPosition && offset + length < ringLength) {
+                length += source.getRecord(offset + length).getLength();
+            }
+            directory.supersedeCompressedSegments(position, position + length);
+            source.store(target, offset, length);
+            writtenPosition = position + length;
+        }
+    }
+
+    private void syncEntries() {
+        syncingPosition = writtenPosition;
+        files.sync(syncedPosition, syncingPosition);
+        worker.execute(completionTask);
+    }
+
+    /** The event loop starts the thread again for an entry that it appends just after the comparison. */
+    private void completeSync() {
+        syncedPosition = syncingPosition;
+        boolean hasMoreEntries = syncBeforeAck && endPosition > syncingPosition;
+        running = hasMoreEntries;
+        // The empty task wakes the event loop, which reads the position.
+        loop.execute(() -> {});
+        if (hasMoreEntries) {
+            writeEntries();
+        }
+    }
+}
