@@ -48,12 +48,12 @@ check_mutation no-login-fence RequestQueue \
 check_mutation no-order-id-deduplication RequestQueue \
   'session.highestOrderId = request.orderId;' ''
 check_mutation no-resend-after-failover PartitionClient \
-  'window.resendAll(primary.getConnection());' ''
+  'window.resendAll(link);' ''
 check_mutation journal-resent-inputs-again Sequencer \
   'linkSequence <= link.linkSequence' 'false' \
   'linkSequence != link.linkSequence + 1' 'false'
 check_mutation busy-for-a-possibly-effective-id SessionRoute \
-  'isUnusedId ? type' 'true ? type'
+  'isUnusedId(request, knownDuplicate) ? type' 'true ? type'
 check_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
 check_mutation resend-an-id-that-got-busy RetryQueue \
@@ -62,12 +62,12 @@ check_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'
 
 # Overload
-check_mutation refuse-cancels HeldInputs \
+check_mutation refuse-cancels PendingInputQueue \
   'Requests.isCancel(' 'java.util.Objects.isNull('
-check_mutation hold-orders-too-long HeldInputs \
-  '>= maxWaitNs' '>= 2 * maxWaitNs'
-check_mutation overtake-held-cancels HeldInputs \
-  'overdueCancels.isEmpty() ? recentInputs' '!recentInputs.isEmpty() ? recentInputs'
+check_mutation sequence-old-orders InputReceiver \
+  'queuedUs > MarketRules.MAX_QUEUED_US' 'false'
+check_mutation overtake-held-cancels PendingInputQueue \
+  '= overdueCancelChunks.peekFirst()' '= recentInputs.isEmpty() ? overdueCancelChunks.peekFirst() : null'
 scenario=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
   check_mutation never-resume-a-slow-member MemberOutput \
   'onCapacityAvailable.run();' ''
@@ -88,7 +88,7 @@ check_mutation renumber-itch-after-a-checkpoint ItchLog \
 scenario=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOtherLacks \
   check_mutation truncate-inside-an-entry BackupRole \
   'ownEnd.lastEpoch() == response.commonEpoch()' 'true'
-check_mutation keep-members-on-an-isolated-gateway ReplicaLink \
-  'partition.onReplicaTimeout();' ''
+check_mutation keep-members-on-an-isolated-gateway IsolationDetector \
+  '.filter(this::isIsolatedFrom)' '.filter(partition -> false)'
 check_mutation replay-before-the-login-status ReportSender \
   'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'

@@ -53,6 +53,8 @@
       <validValue name="RATE_LIMIT">23</validValue>
       <validValue name="SWEEP_LIMIT">24</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
+      <validValue name="EXPIRED_UNSENT">41</validValue>
+      <validValue name="CANCELED_UNSENT">42</validValue>
     </enum>
     <enum name="Liquidity" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -77,6 +79,7 @@
   <sbe:message name="LoginAccepted" id="12">
     <field name="session" id="1" type="int32"/>
     <field name="partitionCount" id="2" type="uint16"/>
+    <field name="streamCount" id="3" type="OptionalInt32" sinceVersion="2" description="The streams of this login."/>
   </sbe:message>
 
   <sbe:message name="LoginRejected" id="13" description="Ends the login, before or after LoginAccepted.">
@@ -99,6 +102,8 @@
       description="Of a cancel or mass cancel: no order ID up to this one takes effect after it."/>
     <field name="firstLoginNumber" id="3" type="OptionalInt32" sinceVersion="2"
       description="Of a mass cancel: the login on which it was first sent."/>
+    <field name="queuedUs" id="4" type="OptionalUint16" sinceVersion="2"
+      description="How long the request has already waited, as in a FIX gateway. It counts toward the 5 ms limit."/>
   </sbe:message>
 
   <sbe:message name="Report" id="16">

@@ -17,6 +17,10 @@
     <field name="nextLinkSequence" id="3" type="int64" description="Of the next LoginInput or OrderInput."/>
     <field name="seenEpoch" id="4" type="int64" description="Of the newest entry that the gateway knows is saved."/>
     <field name="seenPosition" id="5" type="int64" description="The end of that entry."/>
+    <field name="openNumber" id="6" type="OptionalInt64" sinceVersion="2"
+      description="Increases with each OpenLink for a primary, so the highest names the gateway's current route."/>
+    <field name="firstHop" id="7" type="OptionalUint8" sinceVersion="2"
+      description="One more than the index of the replica that the gateway is connected to, if that forwards."/>
   </sbe:message>
 
   <sbe:message name="LinkAck" id="52" description="The link's inputs up to linkSequence are saved and matched.">
@@ -24,6 +28,7 @@
     <field name="appliedEpoch" id="2" type="int64"/>
     <field name="appliedPosition" id="3" type="int64"/>
     <field name="creditPerMs" id="4" type="int32" description="This link's share of the partition's capacity."/>
+    <field name="delayUs" id="5" type="OptionalUint16" sinceVersion="2" description="Since linkSequence was matched."/>
   </sbe:message>
 
   <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
@@ -62,6 +67,32 @@
   <sbe:message name="ListedSymbol" id="58">
     <field name="symbol" id="1" type="int64"/>
   </sbe:message>
+
+  <sbe:message name="LinkProbe" id="59" sinceVersion="2" description="From a gateway. Any replica replies at once."/>
+
+  <sbe:message name="LinkProbeReply" id="60" sinceVersion="2">
+    <field name="replicaTimeNs" id="1" type="int64" description="On the replica's monotonic clock."/>
+    <field name="maxQueuedNs" id="2" type="int64" description="The longest that the probe can have waited there."/>
+  </sbe:message>
+
+  <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway, for the inputs that follow.">
+    <field name="expectedArrivalNs" id="1" type="int64"
+      description="On the primary's monotonic clock. Any later time adds to an input's queuedUs."/>
+  </sbe:message>
+
+  <sbe:message name="StallStatus" id="62" sinceVersion="2" description="From a replica, on each change.">
+    <field name="stalled" id="1" type="BooleanType" description="It is a primary that cannot answer new inputs in time."/>
+  </sbe:message>
+
+  <!-- The replica connects to the named one, and passes on all later messages in both directions. -->
+  <sbe:message name="ForwardLink" id="63" sinceVersion="2" description="From a gateway, as its first message.">
+    <field name="replicaIndex" id="1" type="uint8"/>
+  </sbe:message>
+
+  <sbe:message name="ReachabilityQuery" id="64" sinceVersion="2" description="From one gateway to another."/>
+
+  <!-- The payload has one bit per partition, least significant first. -->
+  <sbe:message name="ReachabilityReply" id="65" sinceVersion="2" description="Whose primaries the gateway reaches."/>
 
   <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">
     <field name="loginToken" id="1" type="int64"/>

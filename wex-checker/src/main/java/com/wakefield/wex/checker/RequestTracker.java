@@ -90,7 +90,8 @@ final class RequestTracker {
 
     private void checkOrderAnswer(SentRequest sent, ReportDecoder answer) {
         ReportType type = answer.reportType();
-        if (answer.reportSequence() != 0 && answer.queuedUs() > MarketRules.MAX_QUEUED_US) {
+        boolean isLive = answer.reportSequence() != 0 && type != ReportType.BUSY && type != ReportType.DUPLICATE;
+        if (isLive && answer.queuedUs() > MarketRules.MAX_QUEUED_US) {
             findings.addViolation(Promise.QUEUE_LIMIT, sent + " was " + type + " with queuedUs " + answer.queuedUs());
         }
         SentRequest firstCopy = sent.firstCopy;

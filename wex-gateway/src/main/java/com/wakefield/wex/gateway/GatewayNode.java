@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.SeenEntry;
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -32,21 +32,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
     // The frame limit also bounds what one member can have read in one iteration of the event loop.
-    private static final ConnectionOptions MEMBER_OPTIONS =
-            new ConnectionOptions(64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(15), Pacing.SESSION);
+    private static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
+            64 * 1024,
+            64 << 20,
+            MILLISECONDS.toNanos(250),
+            SECONDS.toNanos(MemberOutput.IDLE_TIMEOUT_SECONDS),
+            Pacing.SESSION);
     /** Each connection has its own limits, but those of thousands of connections add up to more than a machine has. */
     static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
+
+    /** A buffer's capacity is up to twice its contents, and the rest of the gateway needs memory too. */
+    private static final int MEMORY_SHARE_DIVISOR = 4;
 
     private final EventLoop loop;
     private final Directory directory;
     private final List<PartitionClient> partitions;
     private final MemberConnections connections;
     private final LoginLimiter loginLimiter;
+    private final RequestMeter requestMeter;
+    private final IsolationDetector isolationDetector;
     private final Network.Listener listener;
     private final ClientDrain drain;
 
     public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
-        this(loop, config, node, MAX_TOTAL_BUFFERED_BYTES);
+        this(
+                loop,
+                config,
+                node,
+                Math.min(MAX_TOTAL_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / MEMORY_SHARE_DIVISOR));
     }
 
     GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
@@ -58,6 +71,9 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 .toList();
         this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
+        this.requestMeter = new RequestMeter(loop, config.getPartitionCount());
+        this.isolationDetector = new IsolationDetector(loop, config, node, partitions, connections);
+        loop.enablePauseDetection();
         this.drain = new ClientDrain(loop);
         this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
     }
@@ -70,6 +86,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public void collectMetrics(MetricSink sink) {
         sink.addGauge("member_connections", "The connections of members and drop copies.", connections.getCount());
+        requestMeter.collectMetrics(sink);
         partitions.forEach(partition -> partition.collectMetrics(sink));
     }
 
@@ -114,7 +131,13 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public @Nullable String findPassword(String username) {
-        return directory.findPassword(username);
+        String password = directory.findPassword(username);
+        return password == null ? isolationDetector.findPassword(username) : password;
+    }
+
+    @Override
+    public boolean isolatesExceptions() {
+        return true;
     }
 
     @Override
@@ -124,13 +147,11 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
+        Account account = directory.findAccount(username);
+        if (account == null) {
+            return isolationDetector.getPeerHandler();
+        }
         return new MemberConnection(
-                loop,
-                directory,
-                partitions,
-                connections,
-                loginLimiter,
-                connection,
-                requireNonNull(directory.findAccount(username)));
+                loop, directory, partitions, connections, loginLimiter, requestMeter, connection, account);
     }
 }

@@ -1,86 +1,144 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
-import com.wakefield.wex.transport.BaseLatency;
-import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.protocol.codec.InputTimeEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.SlotQueue;
-import com.wakefield.wex.transport.StageLatencies;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 
 /**
- * The inputs that a gateway has forwarded to one partition and that are not yet acknowledged. They are resent to each
- * new primary, which skips those that it already has.
+ * The inputs that a gateway has forwarded to one partition and whose answers have not arrived. They are resent, with
+ * their age, on each new link to a primary, which skips those that it already has.
  *
- * <p>The window is the primary's credit rate times the sum of the queueing allowance, the lowest recent acknowledgement
- * latency and an allowance for jitter. That bounds queueing in socket buffers and at the primary, while distance alone
- * never exhausts the window.
+ * <p>Their total cost is limited to the partition's credit rate times the sum of the queueing allowance, the lowest
+ * recent latency and the link's jitter. So distance alone never exhausts the window. A session may have a multiple of
+ * the free part in flight, so the sessions that send most leave room for the others.
  */
 final class InputWindow {
-    static final int MAX_INPUT_LENGTH = Requests.INPUT_FRAME_LENGTH;
+    private static final int ARRIVAL_OFFSET = BitUtil.align(Requests.INPUT_FRAME_LENGTH, Long.BYTES);
+    private static final int SESSION_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
+    private static final int COST_OFFSET = SESSION_OFFSET + Integer.BYTES;
+    private static final int SLOT_LENGTH = COST_OFFSET + Integer.BYTES;
 
     private static final long QUEUEING_ALLOWANCE_NS = MILLISECONDS.toNanos(2);
     private static final int MIN_WINDOW_SIZE = 256;
 
-    private final SlotQueue inputs = new SlotQueue(BitUtil.align(MAX_INPUT_LENGTH, Long.BYTES), MIN_WINDOW_SIZE, 1);
-    private final Frame frame = new Frame();
-    private final StageLatencies latencies;
-    private final BaseLatency baseLatency = new BaseLatency();
-    private int windowSize = MIN_WINDOW_SIZE;
-    private long timedSequence;
-    private long timedSendNs;
+    /** One session can use 4/5 of the window, and each of n sessions 4/(4n + 1). */
+    private static final int SESSION_SHARE_OF_FREE_SIZE = 4;
 
-    InputWindow(StageLatencies latencies) {
-        this.latencies = latencies;
+    /** Inputs that are sent within this time share one {@code InputTime}. */
+    private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
+
+    private final EventLoop loop;
+    private final QueueDelayController delayController;
+    private final SlotQueue inputs = new SlotQueue(SLOT_LENGTH, MIN_WINDOW_SIZE, 1);
+    private final Frame frame = new Frame();
+    private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
+    private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
+    private int[] costsBySession = {};
+    private int totalCost;
+    private int windowSize = MIN_WINDOW_SIZE;
+    private long batchStartNs;
+
+    InputWindow(EventLoop loop, QueueDelayController delayController) {
+        this.loop = loop;
+        this.delayController = delayController;
     }
 
-    /** Returns the sequence number of the oldest unacknowledged input. */
+    /** Returns the sequence number of the oldest unanswered input. */
     long getFirstSequence() {
         return inputs.getHeadSequence();
     }
 
     boolean hasCredit() {
-        return inputs.size() < windowSize;
+        return totalCost < windowSize && !delayController.isOverdue(loop.getNowNs());
     }
 
-    void add(DirectBuffer input, int offset, int length, long nowNs) {
-        if (timedSequence < inputs.getHeadSequence()) {
-            timedSequence = inputs.getTailSequence();
-            timedSendNs = nowNs;
-        }
+    boolean hasCredit(int session) {
+        int sessionCost = session < costsBySession.length ? costsBySession[session] : 0;
+        return sessionCost < SESSION_SHARE_OF_FREE_SIZE * (windowSize - totalCost) && hasCredit();
+    }
+
+    /**
+     * Sends the input at {@code offset}, which has waited since {@code arrivalNs} and costs as much as {@code cost}
+     * orders.
+     */
+    void send(ReplicaLink primary, int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
+        delayController.onSend(inputs.getTailSequence(), loop.getNowNs());
         int slotOffset = inputs.addSlot();
-        inputs.getBuffer().putBytes(slotOffset, input, offset, length);
+        MutableDirectBuffer buffer = inputs.getBuffer();
+        buffer.putBytes(slotOffset, input, offset, frame.wrap(input, offset).getLength());
+        buffer.putLong(slotOffset + ARRIVAL_OFFSET, arrivalNs);
+        buffer.putInt(slotOffset + SESSION_OFFSET, session);
+        buffer.putInt(slotOffset + COST_OFFSET, cost);
+        if (session >= costsBySession.length) {
+            costsBySession = Arrays.copyOf(costsBySession, 2 * session);
+        }
+        costsBySession[session] += cost;
+        totalCost += cost;
+        if (loop.getNowNs() - batchStartNs > BATCH_DURATION_NS || arrivalNs > batchStartNs) {
+            startBatch(primary);
+        }
+        appendInput(primary, slotOffset);
     }
 
-    void acknowledge(long linkSequence, long nowNs) {
+    void resendAll(ReplicaLink primary) {
+        startBatch(primary);
+        for (long sequence = inputs.getHeadSequence(); sequence < inputs.getTailSequence(); sequence++) {
+            appendInput(primary, inputs.getOffset(sequence));
+        }
+    }
+
+    void acknowledge(long linkSequence) {
         if (linkSequence >= inputs.getTailSequence()) {
             throw new ProtocolException("linkSequence " + linkSequence + " was never sent");
         }
-        if (linkSequence >= inputs.getHeadSequence()) {
-            if (timedSequence >= inputs.getHeadSequence() && timedSequence <= linkSequence) {
-                latencies.record(Stage.PARTITION, nowNs - timedSendNs);
-                baseLatency.addSample(nowNs - timedSendNs, nowNs);
-            }
-            inputs.removeSlots((int) (linkSequence + 1 - inputs.getHeadSequence()));
+        while (inputs.getHeadSequence() <= linkSequence) {
+            int cost = inputs.getBuffer().getInt(inputs.getHeadOffset() + COST_OFFSET);
+            costsBySession[inputs.getBuffer().getInt(inputs.getHeadOffset() + SESSION_OFFSET)] -= cost;
+            totalCost -= cost;
+            inputs.removeSlots(1);
+        }
+        long latencyNs = delayController.onAcknowledge(linkSequence, loop.getNowNs());
+        if (latencyNs >= 0) {
+            loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
         }
     }
 
-    void setCredit(int creditPerMs, long jitterAllowanceNs) {
-        long size = creditPerMs
-                * (QUEUEING_ALLOWANCE_NS + jitterAllowanceNs + baseLatency.getNs())
-                / MILLISECONDS.toNanos(1);
-        windowSize = (int) Math.max(MIN_WINDOW_SIZE, size);
+    void setCredit(int creditPerMs, long jitterMarginNs) {
+        long durationNs = QUEUEING_ALLOWANCE_NS
+                + jitterMarginNs
+                + delayController.getEstimator().getBaseRoundTripNs();
+        windowSize = (int) Math.max(MIN_WINDOW_SIZE, creditPerMs * durationNs / MILLISECONDS.toNanos(1));
     }
 
-    void resendAll(Connection connection) {
-        for (long sequence = inputs.getHeadSequence(); sequence < inputs.getTailSequence(); sequence++) {
-            frame.wrap(inputs.getBuffer(), inputs.getOffset(sequence));
-            connection.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
+    /** An input's wait is counted here until the start of its batch, and by the primary from then on. */
+    private void startBatch(ReplicaLink primary) {
+        batchStartNs = loop.getNowNs();
+        primary.getConnection()
+                .append(timeEncoder)
+                .expectedArrivalNs(primary.getProber().computeArrivalNs(batchStartNs));
+        primary.getProber().requestProbe();
+    }
+
+    private void appendInput(ReplicaLink primary, int slotOffset) {
+        MutableDirectBuffer buffer = inputs.getBuffer();
+        if (frame.wrap(buffer, slotOffset).getType() == OrderInputEncoder.TEMPLATE_ID) {
+            orderEncoder
+                    .wrap(buffer, slotOffset + Frame.HEADER_LENGTH)
+                    .queuedUs(Requests.toQueuedUs(batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)));
         }
+        primary.getConnection().appendFrames(buffer, slotOffset, frame.getLength());
     }
 }

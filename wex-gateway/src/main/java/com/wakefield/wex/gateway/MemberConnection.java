@@ -28,6 +28,7 @@ final class MemberConnection implements ConnectionHandler {
     private final List<PartitionClient> partitions;
     private final MemberConnections connections;
     private final LoginLimiter loginLimiter;
+    private final RequestMeter requestMeter;
     private final Connection connection;
     private final Account account;
     private final List<Integer> readableSessions;
@@ -41,6 +42,7 @@ final class MemberConnection implements ConnectionHandler {
             List<PartitionClient> partitions,
             MemberConnections connections,
             LoginLimiter loginLimiter,
+            RequestMeter requestMeter,
             Connection connection,
             Account account) {
         this.loop = loop;
@@ -48,6 +50,7 @@ final class MemberConnection implements ConnectionHandler {
         this.partitions = partitions;
         this.connections = connections;
         this.loginLimiter = loginLimiter;
+        this.requestMeter = requestMeter;
         this.connection = connection;
         this.account = account;
         this.readableSessions = directory.getReadableSessions(account);
@@ -116,7 +119,7 @@ final class MemberConnection implements ConnectionHandler {
     @Override
     public void onFrame(Connection source, Frame frame) {
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
-            login.getRequestRouter().route(frame.decode(requestDecoder));
+            login.onRequest(frame.decode(requestDecoder), connection.getArrivalNs());
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
@@ -149,7 +152,8 @@ final class MemberConnection implements ConnectionHandler {
         if (request.tradingDay() != directory.getTradingDay()) {
             reject(LoginRejectReason.WRONG_TRADING_DAY, 0);
         } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
-            login = new MemberLogin(loop, directory, partitions, this, request, gracePeriodMs);
+            login = new MemberLogin(
+                    loop, directory, partitions, this, requestMeter.createLoginMeter(), request, gracePeriodMs);
         }
     }
 

@@ -60,6 +60,10 @@ final class MemberConnections {
         connections.forEach(MemberConnection::onDirectoryChange);
     }
 
+    void disconnectAll(String cause) {
+        connections.forEach(member -> member.getConnection().disconnect(DisconnectReason.CLOSED, cause));
+    }
+
     void disconnectAll(ClientDrain drain) {
         drain.disconnectClients(
                 connections, (member, cause) -> member.getConnection().disconnect(DisconnectReason.CLOSED, cause));

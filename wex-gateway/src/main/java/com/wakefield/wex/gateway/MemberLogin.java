@@ -3,12 +3,14 @@ package com.wakefield.wex.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
+import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
@@ -38,6 +40,7 @@ final class MemberLogin {
     private final int loginNumber;
     private final long loginToken;
     private final boolean startsAtLogin;
+    private final LoginMeter meter;
     private final MemberOutput output;
     private final SessionRoute[] routes;
     private final RequestRouter requestRouter;
@@ -52,16 +55,18 @@ final class MemberLogin {
             Directory directory,
             List<PartitionClient> partitions,
             MemberConnection member,
+            LoginMeter meter,
             LoginDecoder login,
             int gracePeriodMs) {
         this.loop = loop;
         this.member = member;
+        this.meter = meter;
         this.account = member.getAccount();
         this.partitions = partitions;
         this.loginNumber = login.loginNumber();
         this.loginToken = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.startsAtLogin = login.replayStart() == ReplayStart.LOGIN;
-        this.output = new MemberOutput(loop, member.getConnection(), account.session(), this::resumeStreams);
+        this.output = new MemberOutput(loop, member.getConnection(), account.session(), meter, this::resumeStreams);
         this.routes = new SessionRoute[partitions.size()];
         this.requestRouter = new RequestRouter(loop, directory, account, loginNumber, output, routes);
         this.acceptDeadlineNs = loop.getNowNs() + CONFIRMATION_TIMEOUT_NS;
@@ -78,19 +83,21 @@ final class MemberLogin {
             if (gracePeriodMs != CancelOnDisconnect.OFF) {
                 partition.setLoginConnected(loginToken, true);
             }
-            routes[partition.getIndex()] = new SessionRoute(loop, partition, output, loginInput);
+            routes[partition.getIndex()] = new SessionRoute(loop, partition, output, account.session(), loginInput);
             addStream(partition, account.session(), (stream, status) -> onOwnStatus(partition, stream, status));
         }
     }
 
-    RequestRouter getRequestRouter() {
-        return requestRouter;
+    /** Handles a request, which may have waited in the member's socket since {@code arrivalNs}. */
+    void onRequest(OrderRequestDecoder message, long arrivalNs) {
+        meter.onRequest(message.request().requestId(), arrivalNs);
+        requestRouter.route(message, arrivalNs);
     }
 
     long getHeldBytes() {
         long heldBytes = 0;
         for (SessionRoute route : routes) {
-            heldBytes += route.getHeldBytes();
+            heldBytes += route.getPendingBytes();
         }
         return heldBytes;
     }
@@ -131,8 +138,10 @@ final class MemberLogin {
             if (!account.protocol().isTrading()) {
                 addDropCopyStreams(partition, status.appliedPosition());
             } else {
+                meter.onLoginConfirmed(partition.getIndex(), status.lastReportSequence());
                 openStream(partition, stream, status);
             }
+            requestRouter.resolveCancels(partition.getIndex());
             route.confirm(status.highestOrderId());
             acceptIfConfirmed();
         }
@@ -180,7 +189,9 @@ final class MemberLogin {
             member.getConnection()
                     .append(new LoginAcceptedEncoder())
                     .session(account.session())
-                    .partitionCount(partitions.size());
+                    .partitionCount(partitions.size())
+                    .streamCount(
+                            partitions.size() * member.getReadableSessions().size());
         }
     }
 }

@@ -1,7 +1,9 @@
 package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Refusal;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -15,25 +17,33 @@ import com.wakefield.wex.transport.Timer;
 /**
  * The output of one member connection, with its flow control. A member that stops reading costs bounded memory: its
  * reports are dropped here and replayed later. Only refusals cannot be replayed, so past a further limit the gateway
- * stops reading that member's requests.
+ * stops reading that member's requests. It cannot hear heartbeats then, so the idle timeout runs on.
  */
 final class MemberOutput {
+    static final int IDLE_TIMEOUT_SECONDS = 15;
+
     private static final int MAX_PENDING_BYTES_FOR_REPORTS = 2 << 20;
     private static final int MAX_PENDING_BYTES_FOR_READING = 8 << 20;
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     private final Connection connection;
     private final int session;
+    private final LoginMeter meter;
     private final Runnable onCapacityAvailable;
     private final Refusal refusal = new Refusal();
     private final Timer pollTimer;
+    private final Timer idleTimer;
     private int fullRouteCount;
 
-    MemberOutput(EventLoop loop, Connection connection, int session, Runnable onCapacityAvailable) {
+    MemberOutput(EventLoop loop, Connection connection, int session, LoginMeter meter, Runnable onCapacityAvailable) {
         this.connection = connection;
         this.session = session;
+        this.meter = meter;
         this.onCapacityAvailable = onCapacityAvailable;
         this.pollTimer = loop.createTimer(this::poll);
+        this.idleTimer = loop.createTimer(() -> connection.disconnect(
+                DisconnectReason.TIMEOUT,
+                "too many unread reports or held cancels to read a message within " + IDLE_TIMEOUT_SECONDS + " s"));
     }
 
     /** Returns whether a report can be sent now. If not, {@code onCapacityAvailable} runs once one can. */
@@ -48,6 +58,7 @@ final class MemberOutput {
     }
 
     void send(Frame report) {
+        meter.onReport(report);
         connection.appendFrames(report.getBuffer(), report.getOffset(), report.getLength());
     }
 
@@ -79,6 +90,12 @@ final class MemberOutput {
     }
 
     private void updateReadInterest() {
-        connection.setReadEnabled(fullRouteCount == 0 && connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_READING);
+        boolean readEnabled = fullRouteCount == 0 && connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_READING;
+        connection.setReadEnabled(readEnabled);
+        if (readEnabled) {
+            idleTimer.cancel();
+        } else if (!idleTimer.isScheduled()) {
+            idleTimer.schedule(SECONDS.toNanos(IDLE_TIMEOUT_SECONDS));
+        }
     }
 }

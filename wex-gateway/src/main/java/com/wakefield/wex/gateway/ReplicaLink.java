@@ -1,20 +1,25 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.ForwardLinkEncoder;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.ListedSymbolDecoder;
+import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StallStatusDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -25,58 +30,101 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A gateway's connection to one replica, and what that replica last said about itself. */
+/** A gateway's connection to one replica, directly or through others, and what that replica last said about itself. */
 final class ReplicaLink implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLink.class);
 
-    /** A virtual network's ordinary delay is several times its lowest. */
-    private static final int JITTER_ROUND_TRIP_COUNT = 6;
+    /** The gateway's state for the partition, which all links to its replicas share. */
+    interface Listener {
+        /** Fills in the first message of a link. */
+        void onOpen(OpenLinkEncoder openLink);
 
-    /** In an overload the credit is half of the matcher's speed, so this adds at most 3 ms of queueing. */
-    private static final long MAX_JITTER_ALLOWANCE_NS = MILLISECONDS.toNanos(6);
+        /** A link's role, epoch or responsiveness has changed. */
+        void onLinkChange();
 
-    private final PartitionClient partition;
-    private final int index;
+        void onAck(ReplicaLink link, LinkAckDecoder ack);
+
+        void onStallChange();
+
+        void onSymbol(long symbol);
+
+        ReportRouter getReportRouter();
+    }
+
+    private final EventLoop loop;
+    private final Listener listener;
+    private final int partition;
+    private final List<Integer> route;
     private final String name;
     private final int tradingDay;
     private final Connector connector;
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private final LinkAckDecoder ackDecoder = new LinkAckDecoder();
     private final SessionStatusDecoder sessionStatusDecoder = new SessionStatusDecoder();
+    private final LinkProbeReplyDecoder probeReplyDecoder = new LinkProbeReplyDecoder();
+    private LinkProber prober;
     private ReplicaRole role = ReplicaRole.RECOVERING;
     private long epoch;
     private long acknowledgedSequence;
+    private long progressNs;
     private int creditPerMs;
-    private boolean connected;
+    private boolean stalled;
 
-    ReplicaLink(EventLoop loop, ClusterConfig config, Credentials credentials, PartitionClient partition, int index) {
-        NodeConfig replica = config.getReplicas(partition.getIndex()).get(index);
+    /** {@code route} has the indices of the replicas that forward, in order, and then that of the target. */
+    ReplicaLink(
+            EventLoop loop,
+            ClusterConfig config,
+            Credentials credentials,
+            int partition,
+            List<Integer> route,
+            Listener listener) {
+        List<NodeConfig> replicas =
+                route.stream().map(config.getReplicas(partition)::get).toList();
+        this.loop = loop;
+        this.listener = listener;
         this.partition = partition;
-        this.index = index;
-        this.name = replica.name();
+        this.route = route;
+        this.name = replicas.stream()
+                .map(NodeConfig::name)
+                .reduce((hop, next) -> next + " through " + hop)
+                .orElseThrow();
         this.tradingDay = config.tradingDay();
         this.connector = new Connector(
-                loop, List.of(replica.getEndpoint(Service.LINK)), ConnectionOptions.INTERNAL, credentials, this);
+                loop,
+                List.of(replicas.get(0).getEndpoint(Service.LINK)),
+                ConnectionOptions.INTERNAL,
+                credentials,
+                this);
+        this.prober = new LinkProber(loop, connector.getConnection(), listener::onLinkChange);
     }
 
+    /** Returns the index of the target replica. */
     int getIndex() {
-        return index;
+        return route.get(route.size() - 1);
+    }
+
+    List<Integer> getRoute() {
+        return route;
     }
 
     Connection getConnection() {
         return connector.getConnection();
     }
 
-    /** Returns how much extra delay is normal for the network, and so is no sign of overload. It is 0 on loopback. */
-    long getJitterAllowanceNs() {
-        return Math.min(
-                MAX_JITTER_ALLOWANCE_NS,
-                JITTER_ROUND_TRIP_COUNT * getConnection().getRoundTripNs());
+    LinkProber getProber() {
+        return prober;
     }
 
-    /** Returns the replica's serving role, or RECOVERING while it is not connected. */
+    boolean isResponsive() {
+        return prober.isResponsive();
+    }
+
+    /**
+     * Returns the replica's serving role, or RECOVERING until it has answered a probe. Before that, its clock is
+     * unknown, and the last status may be that of a replica that forwards.
+     */
     ReplicaRole getRole() {
-        return role;
+        return prober.getEstimator().getSampleCount() == 0 ? ReplicaRole.RECOVERING : role;
     }
 
     long getEpoch() {
@@ -88,50 +136,77 @@ final class ReplicaLink implements ConnectionHandler {
         return acknowledgedSequence;
     }
 
+    /** Returns when that acknowledgement would have arrived if the replica had not delayed it. */
+    long getProgressNs() {
+        return progressNs;
+    }
+
     /** Returns the credit of the last acknowledgement, or 0 before the first. */
     int getCreditPerMs() {
         return creditPerMs;
     }
 
+    /** Returns whether the replica is a primary that cannot answer new inputs in time. */
+    boolean isStalled() {
+        return stalled;
+    }
+
+    /** Closes the link for good. */
+    void close() {
+        role = ReplicaRole.RECOVERING;
+        prober.stop();
+        connector.close();
+    }
+
     @Override
     public void onOpen(Connection connection) {
-        connected = true;
         connection.prioritize();
-        partition.sendOpenLink(connection, 0);
+        for (int replicaIndex : route.subList(1, route.size())) {
+            connection.append(new ForwardLinkEncoder()).replicaIndex((short) replicaIndex);
+        }
+        listener.onOpen(connection.append(new OpenLinkEncoder()));
+        stalled = false;
+        prober = new LinkProber(loop, connection, listener::onLinkChange);
+        prober.sendProbe();
     }
 
     @Override
     public void onFrame(Connection connection, Frame frame) {
         switch (frame.getType()) {
             case ReportDecoder.TEMPLATE_ID ->
-                partition.getReportRouter().onReport(this, frame, frame.decode(reportDecoder));
+                listener.getReportRouter().onReport(this, frame, frame.decode(reportDecoder));
             case LinkAckDecoder.TEMPLATE_ID -> {
-                acknowledgedSequence = frame.decode(ackDecoder).linkSequence();
+                if (frame.decode(ackDecoder).linkSequence() != acknowledgedSequence) {
+                    acknowledgedSequence = ackDecoder.linkSequence();
+                    progressNs = loop.getNowNs() - MICROSECONDS.toNanos(ackDecoder.delayUs());
+                }
                 creditPerMs = ackDecoder.creditPerMs();
-                partition.onAck(ackDecoder);
+                listener.onAck(this, ackDecoder);
             }
+            case LinkProbeReplyDecoder.TEMPLATE_ID -> prober.onReply(frame.decode(probeReplyDecoder));
             case SessionStatusDecoder.TEMPLATE_ID ->
-                partition.getReportRouter().onSessionStatus(this, frame.decode(sessionStatusDecoder));
+                listener.getReportRouter().onSessionStatus(this, frame.decode(sessionStatusDecoder));
+            case StallStatusDecoder.TEMPLATE_ID -> {
+                stalled = Booleans.decode(frame.decode(new StallStatusDecoder()).stalled());
+                listener.onStallChange();
+            }
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame.decode(new ReplicaStatusDecoder()));
             case ListedSymbolDecoder.TEMPLATE_ID ->
-                partition.addSymbol(frame.decode(new ListedSymbolDecoder()).symbol());
+                listener.onSymbol(frame.decode(new ListedSymbolDecoder()).symbol());
             default -> throw frame.createUnexpectedTypeException();
         }
     }
 
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
-        if (role != ReplicaRole.RECOVERING
+        if (getRole() != ReplicaRole.RECOVERING
                 || reason == DisconnectReason.PROTOCOL_ERROR
                 || reason == DisconnectReason.AUTHENTICATION_FAILED) {
             LOG.warn("disconnected from {}: {}", name, LinkErrors.describeError(reason, message));
         }
         role = ReplicaRole.RECOVERING;
-        partition.onReplicaChange();
-        if (connected && reason == DisconnectReason.TIMEOUT) {
-            partition.onReplicaTimeout();
-        }
-        connected = false;
+        prober.stop();
+        listener.onLinkChange();
     }
 
     @Override
@@ -140,12 +215,12 @@ final class ReplicaLink implements ConnectionHandler {
     }
 
     private void onStatus(ReplicaStatusDecoder status) {
-        if (status.partition() != partition.getIndex() || status.tradingDay() != tradingDay) {
+        if (status.partition() != partition || status.tradingDay() != tradingDay) {
             throw new ProtocolException("the replica serves partition " + status.partition() + " on trading day "
-                    + status.tradingDay() + ", expected " + partition.getIndex() + " on " + tradingDay);
+                    + status.tradingDay() + ", expected " + partition + " on " + tradingDay);
         }
         role = status.role();
         epoch = status.epoch();
-        partition.onReplicaChange();
+        listener.onLinkChange();
     }
 }

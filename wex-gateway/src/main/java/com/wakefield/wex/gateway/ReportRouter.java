@@ -35,6 +35,10 @@ final class ReportRouter {
         return sources;
     }
 
+    boolean hasSubscriptions() {
+        return !subscriptionsBySession.isEmpty();
+    }
+
     void setSources(List<ReplicaLink> newSources) {
         if (newSources.equals(sources)) {
             return;

@@ -6,10 +6,8 @@ import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * Chooses the replicas that send one partition's reports to this gateway. When a single backup is the source and falls
@@ -26,38 +24,31 @@ final class ReportSourceSelector {
 
     private static final long HEDGE_DURATION_NS = MILLISECONDS.toNanos(100);
 
-    /** A source that makes no progress for this many round trips has probably failed, so its hedge is not limited. */
-    private static final int STALL_ROUND_TRIP_COUNT = 16;
-
     private final EventLoop loop;
     private final HedgeLimiter hedgeLimiter;
     private final ReplyPolicy policy;
-    private final List<ReplicaLink> replicas;
+    private final ReplicaLinks links;
     private final ReportRouter router;
     private final Timer lagTimer;
     private final Timer hedgeTimer;
     private int backupPreference;
     private long epoch;
-    private long acknowledgedSequence;
-    private long answeredSequence;
     private long expectedSequence;
-    private long checkedSequence;
-    private int lagCheckCount;
-    private long lastProgressNs;
+    private long expectedSinceNs;
 
     /** Gateways with consecutive {@code gatewayIndex} values prefer different backups. */
     ReportSourceSelector(
             EventLoop loop,
             ReplyPolicy policy,
             int gatewayIndex,
-            List<ReplicaLink> replicas,
+            ReplicaLinks links,
             ReportRouter router,
             HedgeLimiter hedgeLimiter) {
         this.loop = loop;
         this.hedgeLimiter = hedgeLimiter;
         this.policy = policy;
         this.backupPreference = gatewayIndex;
-        this.replicas = replicas;
+        this.links = links;
         this.router = router;
         this.lagTimer = loop.createTimer(this::startHedgeIfBehind);
         this.hedgeTimer = loop.createTimer(this::endHedge);
@@ -66,9 +57,11 @@ final class ReportSourceSelector {
     /** Chooses among the serving replicas of {@code currentEpoch}. */
     void select(long currentEpoch) {
         epoch = currentEpoch;
-        List<ReplicaLink> candidates = findReplicas(ReplicaRole.BACKUP);
+        List<ReplicaLink> candidates = links.findLinks(ReplicaRole.BACKUP, epoch);
         Collections.rotate(candidates, backupPreference);
-        candidates.addAll(policy == ReplyPolicy.PRIMARY ? 0 : candidates.size(), findReplicas(ReplicaRole.PRIMARY));
+        candidates.addAll(
+                policy == ReplyPolicy.PRIMARY ? 0 : candidates.size(), links.findLinks(ReplicaRole.PRIMARY, epoch));
+        candidates.sort(ReplicaLinks.PREFERENCE);
         int sourceCount = policy == ReplyPolicy.BOTH_BACKUPS || hedgeTimer.isScheduled() ? 2 : 1;
         router.setSources(candidates.stream().limit(sourceCount).toList());
     }
@@ -83,31 +76,21 @@ final class ReportSourceSelector {
         return creditPerMs;
     }
 
-    /** Returns the number of acknowledged inputs whose answers have not arrived from a source. */
-    long getUnansweredCount() {
-        return acknowledgedSequence - answeredSequence;
-    }
-
-    /** Some replica has acknowledged the inputs up to {@code linkSequence}. */
-    void onAck(long linkSequence) {
-        acknowledgedSequence = Math.max(acknowledgedSequence, linkSequence);
-        List<ReplicaLink> sources = router.getSources();
-        for (int index = 0; index < sources.size(); index++) {
-            answeredSequence = Math.max(answeredSequence, sources.get(index).getAcknowledgedSequence());
-        }
-        if (policy == ReplyPolicy.ONE_BACKUP && !lagTimer.isScheduled() && isOnlySourceBehind(linkSequence)) {
-            expectedSequence = linkSequence;
-            lagCheckCount = 0;
-            lastProgressNs = loop.getNowNs();
-            scheduleLagCheck();
+    /** Starts to time the source, if {@code link} has acknowledged more. */
+    void onAck(ReplicaLink link) {
+        if (policy == ReplyPolicy.ONE_BACKUP
+                && !lagTimer.isScheduled()
+                && isOnlySourceBehind(link.getAcknowledgedSequence())) {
+            expectedSequence = link.getAcknowledgedSequence();
+            expectedSinceNs = link.getProgressNs();
+            lagTimer.schedule(expectedSinceNs + getLagCheckIntervalNs() - loop.getNowNs());
         }
     }
 
-    private void scheduleLagCheck() {
-        ReplicaLink source = router.getSources().get(0);
-        checkedSequence = source.getAcknowledgedSequence();
-        lagCheckCount++;
-        lagTimer.schedule(Math.max(MIN_LAG_CHECK_INTERVAL_NS, source.getJitterAllowanceNs()));
+    private long getLagCheckIntervalNs() {
+        return Math.max(
+                MIN_LAG_CHECK_INTERVAL_NS,
+                getSource().getProber().getEstimator().getJitterMarginNs());
     }
 
     private void startHedgeIfBehind() {
@@ -115,25 +98,30 @@ final class ReportSourceSelector {
             watchNewestAck();
         } else if (decideHedge()) {
             hedgeLimiter.onHedgeStart();
+            links.requestProbes();
             hedgeTimer.schedule(HEDGE_DURATION_NS);
             select(epoch);
         } else {
-            scheduleLagCheck();
+            lagTimer.schedule(getLagCheckIntervalNs());
         }
     }
 
     private boolean decideHedge() {
-        long nowNs = loop.getNowNs();
-        boolean stalled = isOnlySourceBehind(checkedSequence + 1);
-        lastProgressNs = stalled ? lastProgressNs : nowNs;
-        long roundTripNs = router.getSources().get(0).getConnection().getRoundTripNs();
-        return nowNs - lastProgressNs > STALL_ROUND_TRIP_COUNT * roundTripNs
-                || ((stalled || lagCheckCount >= MAX_LAG_CHECK_COUNT) && hedgeLimiter.hasCapacity());
+        long lagNs = loop.getNowNs() - expectedSinceNs;
+        long silenceNs = Math.min(lagNs, loop.getNowNs() - getSource().getProgressNs());
+        boolean stalled = silenceNs >= getLagCheckIntervalNs();
+        // A source without progress for longer than any round trip has probably failed, so its hedge is not limited.
+        return (stalled && silenceNs > getSource().getProber().getEstimator().getUpperBoundNs())
+                || ((stalled || lagNs >= MAX_LAG_CHECK_COUNT * getLagCheckIntervalNs()) && hedgeLimiter.hasCapacity());
+    }
+
+    private ReplicaLink getSource() {
+        return router.getSources().get(0);
     }
 
     private void watchNewestAck() {
-        for (int index = 0; index < replicas.size(); index++) {
-            onAck(replicas.get(index).getAcknowledgedSequence());
+        for (int index = 0; index < links.getLinks().size(); index++) {
+            onAck(links.getLinks().get(index));
         }
     }
 
@@ -151,11 +139,5 @@ final class ReportSourceSelector {
     private boolean isOnlySourceBehind(long linkSequence) {
         List<ReplicaLink> sources = router.getSources();
         return sources.size() == 1 && sources.get(0).getAcknowledgedSequence() < linkSequence;
-    }
-
-    private List<ReplicaLink> findReplicas(ReplicaRole role) {
-        return replicas.stream()
-                .filter(replica -> replica.getRole() == role && replica.getEpoch() == epoch)
-                .collect(Collectors.toCollection(ArrayList::new));
     }
 }

@@ -1,17 +1,20 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.EventLoop;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.collections.LongHashSet;
 
 /** Turns one login's requests into journal inputs, and passes each to the route of its symbol's partition. */
 final class RequestRouter {
@@ -22,7 +25,16 @@ final class RequestRouter {
     private final SessionRoute[] routes;
     private final boolean readOnly;
     private final OrderInputEncoder inputEncoder = new OrderInputEncoder();
-    private final UnsafeBuffer input = Frame.allocate(inputEncoder);
+    private final OrderInputDecoder input =
+            new Frame().wrap(Frame.allocate(inputEncoder), 0).decode(new OrderInputDecoder());
+
+    /** The symbols of the cancels that waited for a partition's confirmation and then went to that partition. */
+    private final LongHashSet resolvedSymbols = new LongHashSet(0);
+
+    /** By partition, the highest ID of an enter or replace so far, whether it was forwarded or refused. */
+    private final long[] highestSentOrderIds;
+
+    private boolean hasUnresolvedCancels;
     private long highestOrderId;
 
     RequestRouter(
@@ -37,11 +49,14 @@ final class RequestRouter {
         this.policy = directory.getPolicy(account.member());
         this.output = output;
         this.routes = routes;
+        this.highestSentOrderIds = new long[routes.length];
         this.readOnly = !account.protocol().isTrading();
         inputEncoder.session(account.session()).loginNumber(loginNumber);
     }
 
-    void route(OrderRequestDecoder message) {
+    /** Routes {@code message}, which may have waited in the member's socket since {@code socketArrivalNs}. */
+    void route(OrderRequestDecoder message, long socketArrivalNs) {
+        long arrivalNs = socketArrivalNs - MICROSECONDS.toNanos(message.queuedUs());
         RequestDecoder request = message.request();
         boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
         if (readOnly || (takesOrderId && request.orderId() <= 0)) {
@@ -54,27 +69,49 @@ final class RequestRouter {
         if (takesOrderId && !knownDuplicate) {
             highestOrderId = request.orderId();
         }
-        inputEncoder
-                .knownDuplicate(Booleans.encode(knownDuplicate))
-                .highestSentOrderId(message.highestSentOrderId())
-                .firstLoginNumber(message.firstLoginNumber());
+        inputEncoder.knownDuplicate(Booleans.encode(knownDuplicate)).firstLoginNumber(message.firstLoginNumber());
         Requests.copy(request, inputEncoder.request());
         int partition = findPartition(request.symbol());
-        if (partition != Directory.UNKNOWN_SYMBOL) {
-            if (Requests.isCancel(request.action()) || policy.admitOrder(loop.getNowNs())) {
-                routes[partition].submit(input);
+        if (partition != Directory.UNKNOWN_SYMBOL && Requests.isCancel(request.action())) {
+            submitCancel(partition, message, arrivalNs);
+        } else if (partition != Directory.UNKNOWN_SYMBOL) {
+            recordOrderId(partition, request);
+            if (policy.admitOrder(loop.getNowNs())) {
+                inputEncoder.highestSentOrderId(0);
+                routes[partition].submit(input, arrivalNs);
             } else {
                 routes[partition].refuseOrder(request, knownDuplicate, ReportType.REJECTED, Reason.RATE_LIMIT);
             }
         } else if (Requests.isForAllPartitions(request)) {
-            for (SessionRoute route : routes) {
-                route.submit(input);
+            for (int index = 0; index < routes.length; index++) {
+                submitCancel(index, message, arrivalNs);
             }
         } else if (knownDuplicate) {
             output.refuse(request, 0, ReportType.DUPLICATE, Reason.NONE);
         } else {
-            routeUnknownSymbol(request);
+            routeUnknownSymbol(message, arrivalNs);
         }
+    }
+
+    /** Call this just before {@code partition} is confirmed. It then is known which symbols that partition lists. */
+    void resolveCancels(int partition) {
+        if (!hasUnresolvedCancels) {
+            return;
+        }
+        boolean isLastPartition = countUnconfirmedRoutes() == 1;
+        routes[partition].retainPendingInputs(request -> {
+            if (Requests.isForAllPartitions(request)) {
+                return true;
+            }
+            if (findPartition(request.symbol()) == partition) {
+                resolvedSymbols.add(request.symbol());
+                return true;
+            }
+            if (isLastPartition && !resolvedSymbols.contains(request.symbol())) {
+                output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+            }
+            return false;
+        });
     }
 
     /** The directory lacks a symbol that was listed while this gateway was unreachable, until its next poll. */
@@ -88,18 +125,43 @@ final class RequestRouter {
         return partition;
     }
 
-    /** A partition that has not confirmed the login may list the symbol, and hold an earlier copy or the target. */
-    private void routeUnknownSymbol(RequestDecoder request) {
-        for (SessionRoute route : routes) {
-            if (!route.isConfirmed()) {
-                if (Requests.isCancel(request.action())) {
-                    route.submit(input);
-                } else {
-                    output.refuse(request, 0, ReportType.UNAVAILABLE, Reason.UNKNOWN_SYMBOL);
-                }
-                return;
+    /**
+     * Any partition that has not confirmed the login may list the symbol, and hold an earlier copy or the target. So a
+     * cancel waits for each of them, until {@link #resolveCancels}.
+     */
+    private void routeUnknownSymbol(OrderRequestDecoder message, long arrivalNs) {
+        RequestDecoder request = message.request();
+        boolean isCancel = Requests.isCancel(request.action());
+        for (int index = 0; index < routes.length; index++) {
+            if (!routes[index].isConfirmed() && isCancel) {
+                hasUnresolvedCancels = true;
+                submitCancel(index, message, arrivalNs);
+            } else if (!routes[index].isConfirmed()) {
+                recordOrderId(index, request);
             }
         }
-        output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        if (countUnconfirmedRoutes() == 0) {
+            output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        } else if (!isCancel) {
+            output.refuse(request, 0, ReportType.UNAVAILABLE, Reason.UNKNOWN_SYMBOL);
+        }
+    }
+
+    private void recordOrderId(int partition, RequestDecoder order) {
+        highestSentOrderIds[partition] = Math.max(highestSentOrderIds[partition], order.orderId());
+    }
+
+    /** The cancel uses up the IDs of the orders before it, so that none takes effect if its refusal is lost. */
+    private void submitCancel(int partition, OrderRequestDecoder message, long arrivalNs) {
+        inputEncoder.highestSentOrderId(Math.max(message.highestSentOrderId(), highestSentOrderIds[partition]));
+        routes[partition].submit(input, arrivalNs);
+    }
+
+    private int countUnconfirmedRoutes() {
+        int count = 0;
+        for (SessionRoute route : routes) {
+            count += route.isConfirmed() ? 0 : 1;
+        }
+        return count;
     }
 }

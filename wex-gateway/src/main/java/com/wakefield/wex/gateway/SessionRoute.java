@@ -1,12 +1,18 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.gateway.PendingInputQueue.InputConsumer;
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +21,19 @@ import org.jspecify.annotations.Nullable;
  * partition has confirmed it and returned the session's mark.
  */
 final class SessionRoute {
-    /** Past this many held inputs, which in practice are cancels, TCP backpressure slows the member. */
-    static final int MAX_HELD_COUNT = 250_000;
+    /** Past this many pending inputs, which in practice are cancels, TCP backpressure slows the member. */
+    static final int MAX_PENDING_COUNT = 250_000;
+
+    /** A mass cancel takes the matcher about as long as this many orders, even if it removes none. */
+    private static final int MASS_CANCEL_COST = 16;
 
     private final EventLoop loop;
     private final PartitionClient partition;
     private final MemberOutput output;
-    private final HeldInputs heldInputs = new HeldInputs(this::refuseExpiredOrder);
+    private final int session;
+    private final PendingInputQueue pendingInputs = new PendingInputQueue();
+    private final InputConsumer forwarder = this::forwardPendingInput;
+    private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
     private @Nullable DirectBuffer unsentLogin;
     private boolean confirmed;
     private long mark;
@@ -29,13 +41,14 @@ final class SessionRoute {
     private boolean full;
     private boolean closed;
 
-    SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, DirectBuffer loginInput) {
+    SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, int session, DirectBuffer loginInput) {
         this.loop = loop;
         this.partition = partition;
         this.output = output;
+        this.session = session;
         this.unsentLogin = loginInput;
         startWaiting();
-        partition.forwardHeldInputs();
+        partition.getScheduler().forwardPendingInputs();
     }
 
     boolean isConfirmed() {
@@ -47,27 +60,32 @@ final class SessionRoute {
         return partition.hasSymbol(symbol);
     }
 
-    int getHeldBytes() {
-        return waiting ? heldInputs.size() * HeldInputs.SLOT_LENGTH : 0;
+    int getPendingBytes() {
+        return waiting ? pendingInputs.size() * PendingInputQueue.SLOT_LENGTH : 0;
     }
 
     void trimBuffers() {
-        heldInputs.trimCapacity();
+        pendingInputs.trimCapacity();
     }
 
     /** The partition has accepted the login, and no order ID above {@code highestOrderId} has taken effect. */
     void confirm(long highestOrderId) {
         confirmed = true;
         mark = highestOrderId;
-        partition.forwardHeldInputs();
+        partition.getScheduler().forwardPendingInputs();
     }
 
-    /** Forwards an OrderInput frame, or holds it. */
-    void submit(DirectBuffer input) {
-        if (confirmed && !waiting && partition.hasCredit()) {
-            partition.forward(input, 0, input.capacity());
+    /** Forwards {@code input}, which has waited since {@code arrivalNs}, or holds it, or refuses it as too old. */
+    void submit(OrderInputDecoder input, long arrivalNs) {
+        // If an earlier copy may have taken effect, only the partition knows the answer. It expires this one too.
+        if (loop.getNowNs() - arrivalNs > QueueDelayController.MAX_QUEUED_NS
+                && !Requests.isCancel(input.request().action())
+                && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
+            refuseAsBusy(input);
+        } else if (confirmed && !waiting && partition.hasCredit(session)) {
+            forward(input, arrivalNs);
         } else {
-            heldInputs.add(input, loop.getNowNs());
+            pendingInputs.add(input, arrivalNs);
             startWaiting();
             updateFull();
         }
@@ -78,60 +96,88 @@ final class SessionRoute {
      * That is known only for a new ID above the mark of this login; any other gets UNAVAILABLE.
      */
     void refuseOrder(RequestDecoder request, boolean knownDuplicate, ReportType type, Reason reason) {
-        boolean isUnusedId = confirmed && request.orderId() > mark && !knownDuplicate;
-        output.refuse(request, partition.getIndex(), isUnusedId ? type : ReportType.UNAVAILABLE, reason);
+        output.refuse(
+                request,
+                partition.getIndex(),
+                isUnusedId(request, knownDuplicate) ? type : ReportType.UNAVAILABLE,
+                reason);
     }
 
-    /** Forwards up to {@code maxCount} held inputs while the partition has credit, and returns how many. */
-    int forwardHeldInputs(int maxCount) {
+    /** Removes the pending inputs that {@code filter} does not accept. The others keep their order. */
+    void retainPendingInputs(Predicate<RequestDecoder> filter) {
+        pendingInputs.retainInputs(filter);
+    }
+
+    /** Forwards up to {@code maxCount} pending inputs while the session has credit, and returns how many. */
+    int forwardPendingInputs(int maxCount) {
         if (closed) {
             return 0;
         }
         if (unsentLogin != null) {
-            partition.forward(unsentLogin, 0, unsentLogin.capacity());
+            partition.forward(session, unsentLogin, 0, 1, loop.getNowNs());
             unsentLogin = null;
         }
-        expireHeldOrders();
+        expireOrders();
         int count = 0;
-        while (confirmed && count < maxCount && heldInputs.size() > 0 && partition.hasCredit()) {
-            loop.getStageLatencies().record(Stage.QUEUE, heldInputs.forwardOldest(partition, loop.getNowNs()));
+        while (confirmed && count < maxCount && pendingInputs.size() > 0 && partition.hasCredit(session)) {
+            pendingInputs.removeOldest(forwarder);
             count++;
         }
         return count;
     }
 
-    void expireHeldOrders() {
-        heldInputs.expireOrders(loop.getNowNs(), partition.getMaxWaitNs());
+    void expireOrders() {
+        boolean exceedsShare = pendingInputs.size() > InputScheduler.ROUND_ROBIN_QUANTUM;
+        long maxQueuedNs = partition.getDelayController().getMaxQueuedNs(exceedsShare);
+        pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);
     }
 
-    /** Returns whether the partition must keep this route among its waiting routes. */
+    /** Returns whether the scheduler must keep this route among its waiting routes. */
     boolean continueWaiting() {
         updateFull();
-        waiting = !closed && (unsentLogin != null || heldInputs.size() > 0);
+        waiting = !closed && (unsentLogin != null || pendingInputs.size() > 0);
         return waiting;
     }
 
-    /** Drops the held inputs. They are unanswered, so the member resends them after its next login. */
+    /** Drops the pending inputs. They are unanswered, so the member resends them after its next login. */
     void close() {
         closed = true;
+    }
+
+    private boolean isUnusedId(RequestDecoder request, boolean knownDuplicate) {
+        return confirmed && request.orderId() > mark && !knownDuplicate;
+    }
+
+    private void forward(OrderInputDecoder input, long arrivalNs) {
+        int cost = input.request().action() == Action.MASS_CANCEL ? MASS_CANCEL_COST : 1;
+        partition.forward(session, input.buffer(), input.offset() - Frame.HEADER_LENGTH, cost, arrivalNs);
+    }
+
+    private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {
+        loop.getStageLatencies().record(Stage.QUEUE, loop.getNowNs() - arrivalNs);
+        forward(input, arrivalNs);
     }
 
     private void startWaiting() {
         if (!waiting) {
             waiting = true;
-            partition.addWaitingRoute(this);
+            partition.getScheduler().addWaitingRoute(this);
         }
     }
 
     private void updateFull() {
-        if (full != (heldInputs.size() >= MAX_HELD_COUNT)) {
+        if (full != (pendingInputs.size() >= MAX_PENDING_COUNT)) {
             full = !full;
             output.onRouteFullChange(full);
         }
     }
 
     private void refuseExpiredOrder(OrderInputDecoder input) {
-        partition.countBusyReply();
+        partition.getDelayController().onOrderExpired();
+        refuseAsBusy(input);
+    }
+
+    private void refuseAsBusy(OrderInputDecoder input) {
         refuseOrder(input.request(), Booleans.decode(input.knownDuplicate()), ReportType.BUSY, Reason.NONE);
     }
 }

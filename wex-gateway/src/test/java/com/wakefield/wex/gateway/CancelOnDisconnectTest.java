@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.gateway.TestMember.Received;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.Frames;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +88,19 @@ class CancelOnDisconnectTest {
         broker.getProcess().crash();
         exchange.runForMs(GRACE_PERIOD_MS + 500);
 
+        assertThat(getCanceledOrderIds(dropCopy)).containsExactlyInAnyOrder(1L, 2L, 3L);
+    }
+
+    @Test
+    void shouldCancelWhenTheMemberStopsReadingAndSendsUntilItIsBlocked() {
+        PlainMember member = new PlainMember(exchange, 1, 10, GRACE_PERIOD_MS);
+        member.getConnection().setReadEnabled(false);
+        member.getConnection().send(Frames.repeat(Frames.encodeRequest(Action.ENTER, -1, 0, ACME), 120_000));
+
+        exchange.runForMs(1_000 * MemberOutput.IDLE_TIMEOUT_SECONDS + GRACE_PERIOD_MS - 100);
+        assertThat(getCanceledOrderIds(dropCopy)).isEmpty();
+
+        exchange.runForMs(500);
         assertThat(getCanceledOrderIds(dropCopy)).containsExactlyInAnyOrder(1L, 2L, 3L);
     }
 

@@ -36,6 +36,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OperatorCommandsTest {
     private static final long NEWCO = Symbols.encode("NEWCO");
@@ -180,18 +182,46 @@ class OperatorCommandsTest {
                 .containsExactly(ReportType.ACCEPTED, ReportType.UNAVAILABLE, ReportType.CANCELED);
     }
 
-    /** Lists NEWCO in partition 0, enters order 1, and returns the only gateway that has the new configuration. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0"})
+    void shouldCancelInAMissedListingWhicheverOfTwoUnreachablePartitionsReturnsFirst(int first, int second) {
+        SimulatedProcess informedGateway = enterInNewListing(1);
+        List<NodeConfig> replicas = config.getNodes(NodeKind.REPLICA);
+        replicas.forEach(node -> exchange.getProcess(node).pause());
+        informedGateway.crash();
+        exchange.runForMs(600);
+
+        member.getSession().cancel(1, Symbols.encode("NOSUCH"));
+        member.getSession().cancel(1, NEWCO);
+        for (int partition : List.of(first, second)) {
+            exchange.runForMs(50);
+            exchange.getReplicas(partition)
+                    .forEach(node -> exchange.getProcess(node).resume());
+        }
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .containsExactlyInAnyOrder(ReportType.ACCEPTED, ReportType.CANCELED, ReportType.REJECTED);
+    }
+
     private SimulatedProcess enterInNewListing() {
+        return enterInNewListing(0);
+    }
+
+    /**
+     * Lists NEWCO in {@code partition}, enters order 1, and returns the only gateway that has the new configuration.
+     */
+    private SimulatedProcess enterInNewListing(int partition) {
         exchange.getProcess(exchange.getGateway(1)).crash();
         exchange.runForMs(1_000);
         exchange.start(exchange.getGateway(1));
         exchange.runForMs(1_000);
         List<Listing> listings = new ArrayList<>(config.listings());
-        listings.add(new Listing("NEWCO", TestExchange.TEN_DOLLARS, 1, 0));
-        List<NodeConfig> nodes = new ArrayList<>(exchange.getReplicas(0));
+        listings.add(new Listing("NEWCO", TestExchange.TEN_DOLLARS, 1, partition));
+        List<NodeConfig> nodes = new ArrayList<>(exchange.getReplicas(partition));
         nodes.add(exchange.getGateway(0));
         applyRevision1(nodes, listings, config.accounts(), List.of());
-        callPrimary(MarketOperations.EXECUTE, APPLY_REVISION_1);
+        callPrimary(partition, MarketOperations.EXECUTE, APPLY_REVISION_1);
         member.enter(1, NEWCO, Side.BUY, 100);
         exchange.waitForAnswers(member);
         return exchange.getProcess(exchange.getGateway(0));
@@ -231,8 +261,12 @@ class OperatorCommandsTest {
     }
 
     private <Q extends Record, R extends Record> R callPrimary(Operation<Q, R> called, Q request) {
+        return callPrimary(0, called, request);
+    }
+
+    private <Q extends Record, R extends Record> R callPrimary(int partition, Operation<Q, R> called, Q request) {
         List<CompletableFuture<?>> replies = new ArrayList<>();
-        exchange.getNode(exchange.getPrimary(0)).registerOperations(new OperationRegistry() {
+        exchange.getNode(exchange.getPrimary(partition)).registerOperations(new OperationRegistry() {
             @Override
             public <A extends Record, B extends Record> void registerAsync(
                     Operation<A, B> operation, OperationRegistry.Handler<A, CompletableFuture<B>> handler) {

@@ -5,12 +5,17 @@ import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.gateway.TestMember.Received;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,7 +51,7 @@ class OverloadTest {
 
     @Test
     void shouldAnswerEveryCancelPastTheHoldLimit() {
-        int cancelCount = SessionRoute.MAX_HELD_COUNT + 20_000;
+        int cancelCount = SessionRoute.MAX_PENDING_COUNT + 20_000;
         stopPartition();
         for (int orderId = 1; orderId <= cancelCount; orderId++) {
             member.getSession().cancel(orderId, ACME);
@@ -79,21 +84,34 @@ class OverloadTest {
 
     @Test
     void shouldStopForwardingWhileThePrimaryIsFarBehindABackup() {
-        exchange.getSimulation()
-                .getNetwork()
-                .getLink(exchange.getPrimary(0).host(), exchange.getGateway(0).host())
-                .setLatencyNs(200_000_000);
-        for (int orderId = 1; orderId <= 2 * PartitionClient.MAX_PRIMARY_LAG_COUNT; orderId++) {
+        // Without its matcher thread, a replica matches only when its event loop needs the engine.
+        AtomicBoolean isMatcherRunning = new AtomicBoolean(true);
+        NodeConfig slowNode = exchange.getBackups(0).get(0);
+        exchange.getProcess(slowNode).crash();
+        exchange.start(slowNode, task -> {
+            if (isMatcherRunning.get()) {
+                task.run();
+            }
+        });
+        exchange.runForMs(1_000);
+        Replica<?> oldPrimary = ((ReplicaNode) exchange.getNode(exchange.getPrimary(0))).getReplica();
+        oldPrimary.startHandover(exchange.getReplicas(0).indexOf(slowNode));
+        exchange.runForMs(100);
+        assertThat(exchange.getPrimary(0)).isEqualTo(slowNode);
+        Replica<?> primary = ((ReplicaNode) exchange.getNode(slowNode)).getReplica();
+
+        isMatcherRunning.set(false);
+        long maxLagBytes = 0;
+        for (int orderId = 1; orderId <= 50_000; orderId++) {
             member.enter(orderId, ACME, Side.BUY, 1);
-            if (orderId % 100 == 0) {
+            if (orderId % 500 == 0) {
                 exchange.runForMs(1);
+                maxLagBytes = Math.max(maxLagBytes, primary.getSavedPosition() - primary.getAppliedPosition());
             }
         }
         exchange.waitForAnswers(member);
 
-        assertThat(member.getReportTypes())
-                .filteredOn(ReportType.ACCEPTED::equals)
-                .hasSizeBetween(8_000, 9_000);
+        assertThat(maxLagBytes / Requests.INPUT_FRAME_LENGTH).isBetween(2_500L, 8_192L);
     }
 
     @Test

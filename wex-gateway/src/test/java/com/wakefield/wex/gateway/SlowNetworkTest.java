@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowNetworkTest {
     private TestExchange exchange = new TestExchange();
+    private long lastOrderId;
 
     @AfterEach
     void closeExchange() {
@@ -34,6 +35,20 @@ class SlowNetworkTest {
     }
 
     @Test
+    void shouldNotRefuseOrdersOnAPathThatWasFastForEarlierOnes() {
+        TestMember member = exchange.logIn(1);
+        enterOrders(member, 5_000);
+        setLatencyMs(10);
+        exchange.waitForAnswers(member);
+        member.getReports().clear();
+
+        enterOrders(member, 20_000);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).hasSize(20_000).containsOnly(ReportType.ACCEPTED);
+    }
+
+    @Test
     void shouldRefuseOrdersWhileAcknowledgementsRunFarAheadOfReports() {
         exchange.close();
         exchange = new TestExchange(
@@ -45,20 +60,20 @@ class SlowNetworkTest {
             getLink(backup, exchange.getGateway(0)).setBlocked(true);
         }
 
-        enterOrders(member, 40_000);
-        exchange.getSimulation().getNetwork().heal();
+        enterOrders(member, 2_500);
         exchange.waitForAnswers(member);
 
-        assertThat(member.getReportTypes())
-                .hasSize(40_000)
-                .filteredOn(ReportType.ACCEPTED::equals)
-                .hasSizeBetween(32_768, 33_500);
+        // Orders are refused from when the first answer is overdue until the primary becomes the source of reports.
+        assertThat(member.getReportTypes()).hasSize(2_500).endsWith(ReportType.ACCEPTED);
+        assertThat(member.getReports())
+                .filteredOn(report -> report.orderId() > 400 && report.orderId() <= 700)
+                .allMatch(report -> report.type() == ReportType.BUSY);
     }
 
     private void enterOrders(TestMember member, int orderCount) {
-        for (int orderId = 1; orderId <= orderCount; orderId++) {
-            member.enter(orderId, ACME, Side.BUY, 1);
-            if (orderId % 50 == 0) {
+        for (int count = 1; count <= orderCount; count++) {
+            member.enter(++lastOrderId, ACME, Side.BUY, 1);
+            if (count % 50 == 0) {
                 exchange.runForMs(1);
             }
         }

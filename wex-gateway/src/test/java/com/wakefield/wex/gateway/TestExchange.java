@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.RawConnection;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -90,11 +92,20 @@ final class TestExchange implements AutoCloseable {
     }
 
     void start(NodeConfig nodeConfig) {
+        start(nodeConfig, null);
+    }
+
+    void start(NodeConfig nodeConfig, Executor matcherExecutor) {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         ManagedNode node = nodeConfig.kind() == NodeKind.GATEWAY
                 ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
                 : new ReplicaNode(
-                        process.getLoop(), process.getHost().getDisk("data"), config, nodeConfig, logSizes, null);
+                        process.getLoop(),
+                        process.getHost().getDisk("data"),
+                        config,
+                        nodeConfig,
+                        logSizes,
+                        matcherExecutor);
         process.addExitHook(node::close);
         processes.put(nodeConfig, process);
         nodes.put(nodeConfig, node);
@@ -127,6 +138,16 @@ final class TestExchange implements AutoCloseable {
                 .orElseThrow();
     }
 
+    List<NodeConfig> getBackups(int partition) {
+        return getReplicas(partition).stream()
+                .filter(replica -> nodes.get(replica).getRole() == Node.Role.BACKUP)
+                .toList();
+    }
+
+    SimulatedLink getLink(NodeConfig source, NodeConfig target) {
+        return simulation.getNetwork().getLink(source.host(), target.host());
+    }
+
     Credentials getCredentials(int session) {
         return config.accounts().get(session - 1).credentials();
     }
@@ -141,6 +162,14 @@ final class TestExchange implements AutoCloseable {
 
     TestMember logIn(int session) {
         TestMember member = connect(new SessionOptions(getGatewayEndpoints(), getCredentials(session), TRADING_DAY));
+        waitUntil(member.getSession()::isLoggedIn);
+        return member;
+    }
+
+    /** Logs in a member that knows only one gateway. */
+    TestMember logIn(int session, int gatewayIndex) {
+        List<Endpoint> gateway = List.of(getGatewayEndpoints().get(gatewayIndex));
+        TestMember member = connect(new SessionOptions(gateway, getCredentials(session), TRADING_DAY));
         waitUntil(member.getSession()::isLoggedIn);
         return member;
     }

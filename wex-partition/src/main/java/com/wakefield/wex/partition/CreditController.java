@@ -31,7 +31,7 @@ final class CreditController {
             return;
         }
         long matchedCount = (appliedPosition - intervalStartPosition) / Requests.INPUT_FRAME_LENGTH;
-        // A window also grows with its link's latency. At the full speed, that latency would feed on itself.
+        // A window also grows with its link's latency, which includes this queue. At the full speed both would diverge.
         long nextCreditPerMs =
                 caughtUp ? creditPerMs + creditPerMs / 4 : matchedCount * MILLISECONDS.toNanos(1) / elapsedNs / 2;
         // One interval can be a pause of the whole process, so it at most halves the credit.

@@ -2,14 +2,20 @@ package com.wakefield.wex.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkAckEncoder;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.StallStatusEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
 import com.wakefield.wex.replication.Replica;
@@ -20,7 +26,7 @@ import org.agrona.collections.IntHashSet;
 
 /** A replica's end of one gateway's connection: inputs in; reports, acknowledgements and credit out. */
 final class GatewayLink {
-    /** An acknowledgement joins any other output for free. Alone, it costs a system call and is sent this often. */
+    /** An acknowledgement is added to any other output. Without any, it needs a write and is sent this often. */
     private static final long ACK_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
     private static final long ACTIVITY_TIMEOUT_NS = MILLISECONDS.toNanos(20);
@@ -34,18 +40,24 @@ final class GatewayLink {
     private final ReportSender reportSender;
     private final IntHashSet subscribedSessions = new IntHashSet();
     private final LinkAckEncoder ackEncoder = new LinkAckEncoder();
+    private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
+    private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
+    private final StallStatusEncoder stallEncoder = new StallStatusEncoder();
     private final Timer wakeUpTimer;
     private long acknowledgedSequence;
     private long acknowledgedPosition;
+    private long matchedSequence;
+    private long matchedNs;
     private long nextAckNs;
     private long activeUntilNs;
+    private boolean announcedStall;
 
     GatewayLink(
             EventLoop loop,
             Replica<PartitionState> replica,
             Connection connection,
             long linkId,
-            Sequencer sequencer,
+            InputReceiver inputReceiver,
             ReportSubscriptions subscriptions) {
         if (linkId <= 0) {
             throw new ProtocolException("linkId " + linkId + " is not positive");
@@ -55,7 +67,7 @@ final class GatewayLink {
         this.connection = connection;
         this.linkId = linkId;
         this.subscriptions = subscriptions;
-        this.inputReceiver = new InputReceiver(replica, sequencer);
+        this.inputReceiver = inputReceiver;
         this.reportSender = new ReportSender(loop, replica, connection);
         this.wakeUpTimer = loop.createTimer(() -> {});
     }
@@ -75,6 +87,8 @@ final class GatewayLink {
                 activeUntilNs = loop.getNowNs() + ACTIVITY_TIMEOUT_NS;
                 inputReceiver.onOrderInput(frame);
             }
+            case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
+            case LinkProbeDecoder.TEMPLATE_ID -> answerProbe();
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
@@ -88,7 +102,11 @@ final class GatewayLink {
         }
     }
 
-    int doWork(long nowNs, int creditPerMs) {
+    int doWork(long nowNs, int creditPerMs, boolean stalled) {
+        if (announcedStall != stalled) {
+            announcedStall = stalled;
+            connection.append(stallEncoder).stalled(Booleans.encode(stalled));
+        }
         int workCount = reportSender.doWork();
         if (acknowledgedPosition != replica.getAppliedPosition()) {
             acknowledge(nowNs, creditPerMs);
@@ -101,6 +119,15 @@ final class GatewayLink {
         subscribedSessions.clear();
     }
 
+    /** The rest of this iteration must not count as time on the wire. */
+    private void answerProbe() {
+        connection
+                .append(probeReplyEncoder)
+                .replicaTimeNs(loop.getNowNs())
+                .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs());
+        connection.flushUnlessPaced();
+    }
+
     private void subscribe(SubscribeReportsDecoder request) {
         int session = request.session();
         if (session < 1 || session > MarketRules.MAX_SESSION || request.nextReportSequence() < 1) {
@@ -111,6 +138,8 @@ final class GatewayLink {
             if (subscribedSessions.add(session)) {
                 subscriptions.add(session, reportSender);
             }
+            // The gateway may have ignored the last acknowledgement, which no reports preceded.
+            acknowledgedPosition = -1;
             reportSender.requestReplay(session, request.nextReportSequence());
         }
     }
@@ -127,13 +156,18 @@ final class GatewayLink {
             return;
         }
         long linkSequence = replica.getStateMachine().getLinkSequence(linkId);
+        if (linkSequence != matchedSequence) {
+            matchedSequence = linkSequence;
+            matchedNs = nowNs;
+        }
         if (connection.getPendingBytes() > 0 || (linkSequence != acknowledgedSequence && nowNs >= nextAckNs)) {
             connection
                     .append(ackEncoder)
                     .linkSequence(linkSequence)
                     .appliedEpoch(replica.getAppliedEpoch())
                     .appliedPosition(replica.getAppliedPosition())
-                    .creditPerMs(creditPerMs);
+                    .creditPerMs(creditPerMs)
+                    .delayUs(Requests.toQueuedUs(nowNs - matchedNs));
             acknowledgedSequence = linkSequence;
             nextAckNs = nowNs + ACK_INTERVAL_NS;
         }

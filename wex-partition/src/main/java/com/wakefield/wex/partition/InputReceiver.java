@@ -1,28 +1,48 @@
 package com.wakefield.wex.partition;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.transport.EventLoop;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers the inputs that arrive on one gateway connection, checks their format, and passes them to the sequencer. */
+/**
+ * Numbers the inputs that arrive on one gateway connection, checks their format and their age, and passes them to the
+ * sequencer.
+ */
 final class InputReceiver {
+    private final EventLoop loop;
     private final Replica<PartitionState> replica;
+    private final StallDetector stallDetector;
     private final Sequencer sequencer;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
+    private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
+    private final Frame orderCopy = new Frame();
+    private final UnsafeBuffer orderBuffer = Frame.allocate(orderEncoder);
     private Sequencer.@Nullable LinkProgress progress;
     private long epoch;
     private long nextLinkSequence;
+    private long expectedArrivalNs = Long.MAX_VALUE;
+    private boolean refusesOrders;
 
-    InputReceiver(Replica<PartitionState> replica, Sequencer sequencer) {
+    InputReceiver(EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, StallDetector stallDetector) {
+        this.loop = loop;
+        this.stallDetector = stallDetector;
+        orderCopy.wrap(orderBuffer, 0);
         this.replica = replica;
         this.sequencer = sequencer;
     }
@@ -34,21 +54,40 @@ final class InputReceiver {
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
     }
 
+    void onInputTime(InputTimeDecoder time) {
+        expectedArrivalNs = time.expectedArrivalNs();
+        // The time of the read does not show a pause of this process since then.
+        refusesOrders = stallDetector.refusesOrders(loop.refreshTime());
+    }
+
+    /** Adds the time for which the input was delayed on its way here, and marks an order that is too old to trade. */
     void onOrderInput(Frame input) {
-        Requests.checkFormat(input.decode(orderDecoder).request());
-        append(input, orderDecoder.session(), input.getPayloadLength(orderDecoder));
+        boolean isOrder = !Requests.isCancel(
+                Requests.checkFormat(input.decode(orderDecoder).request()).action());
+        checkInput(input, orderDecoder.session(), input.getPayloadLength(orderDecoder));
+        long delayNs = loop.getNowNs() - Math.min(loop.getNowNs(), expectedArrivalNs);
+        int queuedUs = Requests.toQueuedUs(MICROSECONDS.toNanos(orderDecoder.queuedUs()) + delayNs);
+        orderBuffer.putBytes(0, input.getBuffer(), input.getOffset(), Requests.INPUT_FRAME_LENGTH);
+        orderEncoder
+                .queuedUs(queuedUs)
+                .expired(Booleans.encode(isOrder && (queuedUs > MarketRules.MAX_QUEUED_US || refusesOrders)));
+        append(orderCopy);
     }
 
     void onLoginInput(Frame input) {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
-        append(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
+        checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
+        append(input);
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.
-    private void append(Frame input, int session, int excessLength) {
+    private static void checkInput(Frame input, int session, int excessLength) {
         if (session < 1 || session > MarketRules.MAX_SESSION || excessLength != 0) {
             throw new ProtocolException("malformed input of session " + session + " with length " + input.getLength());
         }
+    }
+
+    private void append(Frame input) {
         long linkSequence = nextLinkSequence++;
         if (progress != null && replica.canAppend(epoch)) {
             sequencer.appendLinkInput(progress, linkSequence, input);

@@ -3,8 +3,10 @@ package com.wakefield.wex.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -31,11 +33,14 @@ final class LinkServer implements Acceptor {
 
     private final EventLoop loop;
     private final ClusterConfig config;
+    private final NodeConfig node;
     private final int partition;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
     private final ReportSubscriptions subscriptions;
     private final DisconnectMonitor disconnectMonitor;
+    private final StallDetector stallDetector;
+    private final GatewayRoutes gatewayRoutes;
     private final CreditController credit = new CreditController();
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
@@ -46,13 +51,20 @@ final class LinkServer implements Acceptor {
     private long deliveredPosition;
 
     LinkServer(
-            EventLoop loop, ClusterConfig config, int partition, Replica<PartitionState> replica, Sequencer sequencer) {
+            EventLoop loop,
+            ClusterConfig config,
+            NodeConfig node,
+            Replica<PartitionState> replica,
+            Sequencer sequencer) {
         this.loop = loop;
         this.config = config;
-        this.partition = partition;
+        this.node = node;
+        this.partition = node.partition();
         this.replica = replica;
         this.sequencer = sequencer;
         this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
+        this.stallDetector = new StallDetector(replica);
+        this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
         loop.createTimer(() -> positionWatchers.forEach(this::sendSavedPosition))
                 .scheduleRepeating(POSITION_INTERVAL_NS);
@@ -69,6 +81,8 @@ final class LinkServer implements Acceptor {
             gatewayLinks.forEach(GatewayLink::unsubscribeAll);
         }
         disconnectMonitor.onServingRoleChange();
+        gatewayRoutes.onServingRoleChange();
+        stallDetector.onServingRoleChange();
         connections.forEach(this::sendStatus);
     }
 
@@ -79,10 +93,11 @@ final class LinkServer implements Acceptor {
         int workCount = 0;
         credit.updateCredit(nowNs, replica.getSavedPosition(), replica.getAppliedPosition());
         int creditPerMs = Math.max(1, credit.getCreditPerMs() / Math.max(1, activeLinkCount));
+        boolean stalled = stallDetector.poll(nowNs);
         activeLinkCount = 0;
         for (int index = 0; index < gatewayLinks.size(); index++) {
             GatewayLink link = gatewayLinks.get(index);
-            workCount += link.doWork(nowNs, creditPerMs);
+            workCount += link.doWork(nowNs, creditPerMs, stalled);
             activeLinkCount += link.isActive(nowNs) ? 1 : 0;
             if (link.hasSubscriptions()) {
                 deliveredPosition = replica.getAppliedPosition();
@@ -124,18 +139,23 @@ final class LinkServer implements Acceptor {
     private final class LinkHandler implements ConnectionHandler {
         private @Nullable GatewayLink gatewayLink;
         private @Nullable JournalStream journalStream;
+        private @Nullable LinkForwarder forwarder;
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            if (frame.getType() == LoginPresenceDecoder.TEMPLATE_ID && gatewayLink != null) {
-                disconnectMonitor.onLoginPresence(connection, frame.decode(new LoginPresenceDecoder()));
-            } else if (gatewayLink != null) {
-                gatewayLink.onFrame(frame);
+            if (gatewayLink != null) {
+                onGatewayFrame(gatewayLink, connection, frame);
+            } else if (forwarder != null) {
+                forwarder.forwardToTarget(frame);
             } else if (journalStream == null && frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
-                gatewayLink = new GatewayLink(loop, replica, connection, linkId, sequencer, subscriptions);
+                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, stallDetector);
+                gatewayLink = new GatewayLink(loop, replica, connection, linkId, receiver, subscriptions);
                 gatewayLinks.add(gatewayLink);
-                gatewayLink.onFrame(frame);
+                onGatewayFrame(gatewayLink, connection, frame);
+            } else if (journalStream == null && frame.getType() == ForwardLinkDecoder.TEMPLATE_ID) {
+                connections.remove(connection);
+                forwarder = new LinkForwarder(loop, config, node, connection, frame.decode(new ForwardLinkDecoder()));
             } else if (journalStream == null && frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
                 journalStream =
                         new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
@@ -151,13 +171,27 @@ final class LinkServer implements Acceptor {
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
             connections.remove(connection);
-            disconnectMonitor.onLinkClose(connection);
+            gatewayRoutes.onClose(connection);
             positionWatchers.remove(connection);
             journalStreams.remove(journalStream);
             if (gatewayLink != null) {
                 gatewayLink.unsubscribeAll();
                 gatewayLinks.remove(gatewayLink);
             }
+            if (forwarder != null) {
+                forwarder.close();
+            }
+        }
+
+        private void onGatewayFrame(GatewayLink link, Connection connection, Frame frame) {
+            if (frame.getType() == LoginPresenceDecoder.TEMPLATE_ID) {
+                gatewayRoutes.onLoginPresence(connection, frame.decode(new LoginPresenceDecoder()));
+                return;
+            }
+            if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
+                gatewayRoutes.onOpenLink(connection, frame.decode(new OpenLinkDecoder()));
+            }
+            link.onFrame(frame);
         }
     }
 }

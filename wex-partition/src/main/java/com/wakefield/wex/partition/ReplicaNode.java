@@ -50,7 +50,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
         this.sequencer = new Sequencer(replica, config, partition);
         this.commandService = new CommandService(loop, replica, sequencer, config, partition);
         this.marketMonitor = new MarketMonitor(loop, replica);
-        this.linkServer = new LinkServer(loop, config, partition, replica, sequencer);
+        this.linkServer = new LinkServer(loop, config, node, replica, sequencer);
         replica.getDrainedStateMachine()
                 .getEngine()
                 .reserveCapacity(config.settings().reservedOrders());

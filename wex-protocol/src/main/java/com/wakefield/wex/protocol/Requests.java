@@ -10,6 +10,8 @@ public final class Requests {
     /** The length of an {@code OrderInput} frame, on a link and in the journal. */
     public static final int INPUT_FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
+    private static final long NANOS_PER_MICRO = 1_000;
+
     private Requests() {}
 
     /**
@@ -36,6 +38,11 @@ public final class Requests {
     /** Returns whether {@code request} goes to every partition, each of which answers it. */
     public static boolean isForAllPartitions(RequestDecoder request) {
         return request.action() == Action.MASS_CANCEL && request.symbol() == Symbols.ALL;
+    }
+
+    /** Returns {@code queuedNs} in whole microseconds, saturated to fit the field of an input. */
+    public static int toQueuedUs(long queuedNs) {
+        return (int) Math.max(0, Math.min(queuedNs / NANOS_PER_MICRO, OrderInputEncoder.queuedUsMaxValue()));
     }
 
     /** Copies all fields of {@code source} to {@code destination}. */

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ final class Handover {
     private boolean requested;
     private long deadlineNs;
     private long probePosition;
+    private IntPredicate successorFilter = index -> true;
 
     Handover(ReplicaState state, PrimaryRole primaryRole, Election election, Storage<?> storage) {
         this.state = state;
@@ -35,10 +37,16 @@ final class Handover {
 
     /** Has no effect unless this replica is the primary and no handover is under way. */
     void start(long nowNs) {
+        start(nowNs, index -> true);
+    }
+
+    /** The same, to a backup whose index {@code filter} accepts. */
+    void start(long nowNs, IntPredicate filter) {
         if (state.isPrimary() && !requested) {
             requested = true;
             deadlineNs = nowNs + SECONDS.toNanos(TIMEOUT_SECONDS);
             probePosition = 0;
+            successorFilter = filter;
         }
     }
 
@@ -56,7 +64,8 @@ final class Handover {
         }
         Peer successor = primaryRole.findCurrentBackup(
                 probePosition,
-                peer -> peer.isAlive(nowNs)
+                peer -> successorFilter.test(peer.getIndex())
+                        && peer.isAlive(nowNs)
                         && peer.hasCurrentState()
                         && !peer.isDraining()
                         && nowNs - peer.getConnectedNs() >= MIN_CONNECTED_NS);

@@ -182,7 +182,23 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /** Makes a backup the primary, if this replica is the primary and a backup catches up within two seconds. */
     public void startHandover() {
-        protocol.startHandover();
+        protocol.startHandover(index -> true);
+    }
+
+    /** Like {@link #startHandover()}, but only to the replica {@code successorIndex}. */
+    public void startHandover(int successorIndex) {
+        protocol.startHandover(index -> index == successorIndex);
+    }
+
+    /** Returns whether a recovered peer is responding. Without one, a primary can save nothing. */
+    public boolean hasBackup() {
+        for (int index = 0; index < peerSet.getPeers().size(); index++) {
+            Peer peer = peerSet.getPeers().get(index);
+            if (peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

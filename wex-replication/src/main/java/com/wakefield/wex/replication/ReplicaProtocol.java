@@ -25,6 +25,7 @@ import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
@@ -99,8 +100,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         primaryRole.sealEntry();
     }
 
-    void startHandover() {
-        handover.start(loop.getNowNs());
+    void startHandover(IntPredicate successorFilter) {
+        handover.start(loop.getNowNs(), successorFilter);
     }
 
     void startDrain() {

@@ -46,7 +46,7 @@ class ReplicationScenarioTest extends ScriptedScenario {
         exchange.waitUntilRecovered();
 
         assertThat(readChecksums(primary)).isEqualTo(readChecksums(backups.get(0)));
-        assertOrderIsOpen(order);
+        assertOrderHasExpired(order);
     }
 
     @Test
@@ -163,9 +163,9 @@ class ReplicationScenarioTest extends ScriptedScenario {
         primary.getDisk().flipBit(listFiles(primary, "journal-").get(0), entryPosition, 0);
         backups.forEach(ClusterNode::start);
         simulation.runUntil(() -> !primary.isRunning(), Duration.ofSeconds(1));
-        exchange.waitUntilRecovered();
 
-        assertOrderIsOpen(order);
+        exchange.waitUntilRecovered();
+        assertOrderHasExpired(order);
     }
 
     @Test
@@ -294,6 +294,13 @@ class ReplicationScenarioTest extends ScriptedScenario {
     private void assertOrderIsOpen(RequestDecoder buyOrder) {
         enterOrder(counterparty, Side.SELL);
         assertThat(getReportTypes(trader, buyOrder)).containsExactly(ACCEPTED, FILLED);
+    }
+
+    /** The only entry of the order is lost, and the gateway's resend is too old to trade. */
+    private void assertOrderHasExpired(RequestDecoder buyOrder) {
+        RequestDecoder sellOrder = enterOrder(counterparty, Side.SELL);
+        assertThat(getReportTypes(trader, buyOrder)).containsExactly(BUSY);
+        assertThat(getReportTypes(counterparty, sellOrder)).containsExactly(ACCEPTED);
     }
 
     private List<Integer> readChecksums(ClusterNode replica) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -42,7 +41,7 @@ abstract class ScriptedScenario {
         NodeCounts counts = new NodeCounts(1, 2, 1, List.of(1));
         ClusterSettings settings = new ClusterSettings(
                 false,
-                ReplyPolicy.PRIMARY,
+                ClusterSettings.DEFAULTS.replyPolicy(),
                 16_000,
                 100_000,
                 ClusterSettings.DEFAULTS.maxOpenOrders(),

@@ -44,6 +44,7 @@ public final class Connection {
     private final OutputBuffer output = new OutputBuffer();
     private final FrameReader.PartialFrame partialFrame = new FrameReader.PartialFrame();
     private final RoundTripProbe probe = new RoundTripProbe(this);
+    private final ArrivalEstimator arrivalEstimator;
     private final SocketHandler socketHandler = new SocketHandler();
     private final Timer heartbeatTimer;
     private ConnectionHandler handler;
@@ -64,6 +65,7 @@ public final class Connection {
         this.socket = socket;
         this.options = options;
         this.handler = handshake;
+        this.arrivalEstimator = new ArrivalEstimator(loop);
         this.lastFrameNs = loop.refreshTime();
         this.heartbeatTimer = loop.createTimer(this::checkHeartbeats);
         heartbeatTimer.scheduleRepeating(options.heartbeatIntervalNs());
@@ -162,6 +164,9 @@ public final class Connection {
     public void setReadEnabled(boolean enabled) {
         if (readEnabled != enabled && state != State.CLOSED) {
             readEnabled = enabled;
+            if (!enabled) {
+                arrivalEstimator.onReadDisabled();
+            }
             lastFrameNs = loop.getNowNs();
             socket.setInterest(readEnabled, writeBlocked);
         }
@@ -186,9 +191,9 @@ public final class Connection {
         return state == State.CLOSED;
     }
 
-    /** Returns the lowest measured round-trip time, or 0 on loopback, without pacing, and in the first second. */
-    public long getRoundTripNs() {
-        return probe.getRoundTripNs();
+    /** Returns the earliest monotonic time at which the frame that is being handled can have reached the socket. */
+    public long getArrivalNs() {
+        return arrivalEstimator.getArrivalNs();
     }
 
     /** Returns the monotonic time at which the last frame arrived. */
@@ -229,6 +234,10 @@ public final class Connection {
 
     int getMaxFrameLength() {
         return state == State.OPEN ? options.maxFrameLength() : MAX_HANDSHAKE_FRAME_LENGTH;
+    }
+
+    void onRead(boolean filledBuffer) {
+        arrivalEstimator.onRead(filledBuffer);
     }
 
     void dispatchFrame(Frame frame) {
@@ -303,7 +312,7 @@ public final class Connection {
 
     private void checkHeartbeats() {
         if (startsProbes && state == State.OPEN) {
-            probe.startIfNeeded(loop.getNowNs());
+            probe.startUnlessPending(loop.getNowNs());
         }
         if (readEnabled && loop.getNowNs() - lastFrameNs > options.idleTimeoutNs()) {
             String expected = state == State.OPEN ? "message" : "handshake";

@@ -16,27 +16,24 @@ final class RoundTripProbe {
     /** The first samples can all include a delay at start-up. */
     private static final int MIN_SAMPLE_COUNT = 3;
 
-    private static final int MAX_SAMPLE_COUNT = 32;
-
     private final Connection connection;
     private final HeartbeatEncoder encoder = new HeartbeatEncoder();
     private final HeartbeatDecoder decoder = new HeartbeatDecoder();
+    private final RoundTripEstimator estimator = new RoundTripEstimator();
     private boolean awaitingReply;
     private long sentNs;
-    private int sampleCount;
-    private long minRoundTripNs = Long.MAX_VALUE;
 
     RoundTripProbe(Connection connection) {
         this.connection = connection;
     }
 
-    /** Returns the lowest round-trip time, or 0 while it is unknown. */
+    /** Returns the lowest recent round-trip time, or 0 while it is unknown. */
     long getRoundTripNs() {
-        return sampleCount < MIN_SAMPLE_COUNT ? 0 : minRoundTripNs;
+        return estimator.getSampleCount() < MIN_SAMPLE_COUNT ? 0 : estimator.getBaseRoundTripNs();
     }
 
-    void startIfNeeded(long nowNs) {
-        if (!awaitingReply && sampleCount < MAX_SAMPLE_COUNT) {
+    void startUnlessPending(long nowNs) {
+        if (!awaitingReply) {
             sendProbe(REPLY_COUNT, nowNs);
         }
     }
@@ -48,8 +45,7 @@ final class RoundTripProbe {
         }
         if (awaitingReply) {
             awaitingReply = false;
-            sampleCount++;
-            minRoundTripNs = Math.min(minRoundTripNs, nowNs - sentNs);
+            estimator.addSample(nowNs - sentNs, nowNs);
         }
         if (replyCount > 0 && replyCount <= REPLY_COUNT) {
             sendProbe(replyCount - 1, nowNs);

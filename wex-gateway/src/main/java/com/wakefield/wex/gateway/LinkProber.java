@@ -1,0 +1,145 @@
+package com.wakefield.wex.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.LinkProbeEncoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
+import com.wakefield.wex.transport.RoundTripEstimator;
+import com.wakefield.wex.transport.Timer;
+
+/** Probes one link for whether the replica responds, for the round trip, and for the offset of the replica's clock. */
+final class LinkProber {
+    private static final long IDLE_INTERVAL_NS = MILLISECONDS.toNanos(200);
+    private static final long ACTIVE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    /** Added to the round trip's upper bound. A needless timeout costs only the connections of the detours. */
+    private static final long TIMEOUT_MARGIN_NS = MILLISECONDS.toNanos(20);
+
+    /**
+     * A reply can be queued behind reports, so the timeout restarts while messages arrive, but not for longer than
+     * this.
+     */
+    private static final long MAX_EXTENSION_NS = MILLISECONDS.toNanos(250);
+
+    /** Two monotonic clocks drift apart by at most 200 parts per million. */
+    private static final int CLOCK_DRIFT_DIVISOR = 5_000;
+
+    private final EventLoop loop;
+    private final Connection connection;
+    private final Runnable onChange;
+    private final Timer probeTimer;
+    private final Timer timeoutTimer;
+    private final RoundTripEstimator estimator = new RoundTripEstimator();
+    private final LinkProbeEncoder encoder = new LinkProbeEncoder();
+    private boolean awaitingReply;
+    private boolean probeRequested;
+    private boolean sentBehindBacklog;
+    private boolean responsive;
+    private long sentNs;
+    private long replyNs;
+
+    /** A lower bound, which a delay of a reply can only make more cautious. */
+    private long clockOffsetNs;
+
+    /** {@code onChange} runs when {@link #isResponsive} changes. */
+    LinkProber(EventLoop loop, Connection connection, Runnable onChange) {
+        this.loop = loop;
+        this.connection = connection;
+        this.onChange = onChange;
+        this.probeTimer = loop.createTimer(this::sendProbe);
+        this.timeoutTimer = loop.createTimer(this::checkTimeout);
+    }
+
+    RoundTripEstimator getEstimator() {
+        return estimator;
+    }
+
+    /** Returns whether a probe has been answered, and no later one is overdue. */
+    boolean isResponsive() {
+        return responsive;
+    }
+
+    /**
+     * Returns the time on the replica's clock by which a message sent at {@code sendNs} arrives if it does not queue.
+     */
+    long computeArrivalNs(long sendNs) {
+        // The offset lacks the delay of the way back, which the round trip includes.
+        return sendNs + clockOffsetNs + estimator.getPathDelayNs();
+    }
+
+    /** Sends a probe soon, which shows whether all that was sent before it has arrived. */
+    void requestProbe() {
+        if (!probeRequested) {
+            probeRequested = true;
+            if (!awaitingReply) {
+                probeTimer.schedule(sentNs + ACTIVE_INTERVAL_NS - loop.getNowNs());
+            }
+        }
+    }
+
+    void sendProbe() {
+        awaitingReply = true;
+        probeRequested = false;
+        sentNs = loop.refreshTime();
+        connection.append(encoder);
+        connection.flushUnlessPaced();
+        sentBehindBacklog = connection.isWriteBlocked();
+        timeoutTimer.schedule(getTimeoutNs());
+    }
+
+    void onReply(LinkProbeReplyDecoder reply) {
+        if (!awaitingReply) {
+            throw new ProtocolException("LinkProbeReply without a probe");
+        }
+        long nowNs = loop.refreshTime();
+        long offsetNs = reply.replicaTimeNs() - nowNs;
+        clockOffsetNs = estimator.getSampleCount() == 0
+                ? offsetNs
+                : Math.max(offsetNs, clockOffsetNs - (nowNs - replyNs) / CLOCK_DRIFT_DIVISOR);
+        replyNs = nowNs;
+        long maxQueuedNs = reply.maxQueuedNs() + nowNs - (sentBehindBacklog ? sentNs : connection.getArrivalNs());
+        estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);
+        awaitingReply = false;
+        timeoutTimer.cancel();
+        probeTimer.schedule(
+                sentNs + (probeRequested || !hasConverged() ? ACTIVE_INTERVAL_NS : IDLE_INTERVAL_NS) - nowNs);
+        setResponsive(true);
+    }
+
+    void stop() {
+        responsive = false;
+        probeTimer.cancel();
+        timeoutTimer.cancel();
+    }
+
+    /** After a stall or a change of the path, the estimate needs many samples. */
+    private boolean hasConverged() {
+        return estimator.getSampleCount() > 2
+                && estimator.getUpperBoundNs() - estimator.getPathDelayNs() < QueueDelayController.MAX_QUEUED_NS;
+    }
+
+    private long getTimeoutNs() {
+        return TIMEOUT_MARGIN_NS + estimator.getUpperBoundNs();
+    }
+
+    private void checkTimeout() {
+        long remainingNs =
+                Math.min(connection.getLastFrameNs(), sentNs + MAX_EXTENSION_NS) + getTimeoutNs() - loop.getNowNs();
+        if (remainingNs > 0) {
+            timeoutTimer.schedule(remainingNs);
+        } else {
+            setResponsive(false);
+        }
+    }
+
+    private void setResponsive(boolean value) {
+        if (responsive != value) {
+            responsive = value;
+            onChange.run();
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
+import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An order that has waited more than 5 ms in total, wherever in the exchange, never takes effect. */
+class QueueLimitTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final PlainMember member = new PlainMember(exchange, 1);
+    private final long restingOrderId = member.enterOrder(ACME);
+    private final SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
+    private final SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+    private final List<NodeConfig> backups = exchange.getBackups(0);
+
+    @Test
+    void shouldReportNoWaitWhileIdle() {
+        exchange.runForMs(1_000);
+
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).queuedUs()).isLessThan(100);
+    }
+
+    @Test
+    void shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway() {
+        gateway.pause();
+        long orderId = member.sendOrder(ACME);
+        long cancelId = member.sendCancel(restingOrderId, ACME);
+        exchange.runForMs(6);
+        gateway.resume();
+
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
+        assertThat(member.waitForAnswer(cancelId).reportType()).isEqualTo(CANCELED);
+        assertThat(member.waitForAnswer(cancelId).queuedUs()).isBetween(6_000, 6_100);
+        member.enterOrder(ACME);
+    }
+
+    @Test
+    void shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary() {
+        TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION);
+        primary.pause();
+        long oldOrderId = member.sendOrder(ACME);
+        exchange.runForMs(3);
+        long newOrderId = member.sendOrder(ACME);
+        exchange.runForMs(3);
+        primary.resume();
+
+        ReportDecoder refusal = member.waitForAnswer(oldOrderId);
+        assertThat(refusal.reportType()).isEqualTo(BUSY);
+        assertThat(refusal.reportSequence()).isEqualTo(2);
+        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000);
+        assertThat(member.waitForAnswer(newOrderId).reportType()).isEqualTo(ACCEPTED);
+        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000);
+        exchange.waitForAnswers(dropCopy);
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, BUSY, ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, ACCEPTED", "2000, BUSY"})
+    void shouldAddTheWaitsOfAllStages(int earlierQueuedUs, ReportType expectedType) {
+        gateway.pause();
+        primary.pause();
+        long orderId = member.sendOrder(ACME, earlierQueuedUs);
+        exchange.runForMs(2);
+        gateway.resume();
+        exchange.runForMs(2);
+        primary.resume();
+
+        ReportDecoder answer = member.waitForAnswer(orderId);
+        assertThat(answer.reportType()).isEqualTo(expectedType);
+        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_100);
+    }
+
+    @Test
+    void shouldRefuseAnOrderThatIsResentAfterASlowFailover() {
+        primary.pause();
+        long orderId = member.sendOrder(ACME);
+        long cancelId = member.sendCancel(restingOrderId, ACME);
+
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
+        assertThat(member.waitForAnswer(cancelId).reportType()).isEqualTo(CANCELED);
+    }
+
+    @Test
+    void shouldRefuseAnOrderThatIsRetransmittedAfterANetworkOutage() {
+        exchange.getReplicas(0)
+                .forEach(replica ->
+                        exchange.getLink(exchange.getGateway(0), replica).setBlocked(true));
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(100);
+        exchange.getSimulation().getNetwork().heal();
+
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldStopSequencingOrdersSoonAfterBothBackupsPause() {
+        sendOrdersForMs(100);
+        backups.forEach(backup -> exchange.getProcess(backup).pause());
+        sendOrdersForMs(1_000);
+        int promptAnswerCount = member.getReports().size();
+        backups.forEach(backup -> exchange.getProcess(backup).resume());
+        exchange.runForMs(2_000);
+
+        List<ReportDecoder> lateAnswers =
+                member.getReports().stream().skip(promptAnswerCount).toList();
+        assertThat(member.getReports()).hasSize(1 + 1_100 * 20);
+        assertThat(lateAnswers).hasSizeLessThan(15 * 20);
+        assertThat(lateAnswers)
+                .filteredOn(answer -> answer.reportType() == ACCEPTED)
+                .hasSizeLessThanOrEqualTo(8 * 20);
+    }
+
+    @Test
+    void shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnotherIsOverdue() {
+        TestMember otherMember = exchange.logIn(2, 1);
+        backups.forEach(backup -> exchange.getProcess(backup).pause());
+        member.sendOrder(ACME);
+        exchange.runForMs(15);
+
+        otherMember.enter(1, ACME, Side.BUY, 100);
+        exchange.runForMs(7);
+
+        assertThat(otherMember.getReportTypes()).containsExactly(BUSY);
+    }
+
+    @Test
+    void shouldRefuseAtOnceWhileNoBackupIsRunning() {
+        backups.forEach(backup -> exchange.getProcess(backup).crash());
+        exchange.runForMs(1);
+
+        assertThat(member.waitForAnswer(member.sendOrder(ACME), 7).reportType()).isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery() {
+        backups.forEach(backup -> exchange.getProcess(backup).crash());
+        exchange.start(backups.get(0));
+        exchange.runForMs(2_000);
+
+        assertThat(member.waitForAnswer(member.sendOrder(ACME), 7).reportType()).isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsAnswered() {
+        long orderId = member.sendOrder(ACME, 6_000);
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
+        assertThat(member.waitForAnswer(member.sendCancel(orderId, ACME)).reportType())
+                .isEqualTo(ReportType.NOT_OPEN);
+
+        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+        nextLogin.getConnection().send(Frames.encodeRequest(Action.ENTER, orderId, 0, ACME));
+
+        assertThat(nextLogin.waitForAnswer(orderId).reportType()).isEqualTo(ReportType.DUPLICATE);
+    }
+
+    private void sendOrdersForMs(int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            for (int count = 0; count < 20; count++) {
+                member.sendOrder(ACME);
+            }
+            exchange.runForMs(1);
+        }
+    }
+}

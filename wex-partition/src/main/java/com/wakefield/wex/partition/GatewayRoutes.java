@@ -1,0 +1,105 @@
+package com.wakefield.wex.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
+import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connection on which each gateway currently reaches this primary. If more gateways come through one backup than
+ * directly, the primary hands over to that backup. Each handover thus increases the number of direct gateways.
+ */
+final class GatewayRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayRoutes.class);
+
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    /** Gateways also try a backup during a mere delay, and return when it ends. */
+    private static final int HANDOVER_CHECK_COUNT = 3;
+
+    private static final int DIRECT = 0;
+
+    /** {@code firstHop} is as in {@code OpenLink}. */
+    private record Route(Connection connection, long openNumber, int firstHop) {}
+
+    private final Replica<?> replica;
+    private final DisconnectMonitor disconnectMonitor;
+    private final Timer checkTimer;
+    private final Map<Long, Route> routesByLinkId = new HashMap<>();
+    private final Set<Connection> currentConnections = new HashSet<>();
+    private int checkCount;
+
+    GatewayRoutes(EventLoop loop, Replica<?> replica, DisconnectMonitor disconnectMonitor) {
+        this.replica = replica;
+        this.disconnectMonitor = disconnectMonitor;
+        this.checkTimer = loop.createTimer(this::handOverIfUnreachable);
+    }
+
+    void onServingRoleChange() {
+        routesByLinkId.clear();
+        currentConnections.clear();
+    }
+
+    /** The messages of an abandoned route can arrive after those of the next one. */
+    void onOpenLink(Connection connection, OpenLinkDecoder openLink) {
+        Route previous = routesByLinkId.get(openLink.linkId());
+        if (!replica.canAppend(openLink.epoch()) || (previous != null && previous.openNumber > openLink.openNumber())) {
+            return;
+        }
+        if (previous != null) {
+            onClose(previous.connection);
+        }
+        routesByLinkId.put(openLink.linkId(), new Route(connection, openLink.openNumber(), openLink.firstHop()));
+        currentConnections.add(connection);
+        if (openLink.firstHop() != DIRECT && !checkTimer.isScheduled()) {
+            checkTimer.schedule(CHECK_INTERVAL_NS);
+        }
+    }
+
+    void onLoginPresence(Connection connection, LoginPresenceDecoder presence) {
+        if (currentConnections.contains(connection)) {
+            disconnectMonitor.onLoginPresence(connection, presence);
+        }
+    }
+
+    void onClose(Connection connection) {
+        if (currentConnections.remove(connection)) {
+            routesByLinkId.values().removeIf(route -> route.connection == connection);
+            disconnectMonitor.onLinkClose(connection);
+        }
+    }
+
+    private void handOverIfUnreachable() {
+        int bestHop = DIRECT;
+        for (int firstHop = 1; firstHop <= NodeCounts.REPLICAS_PER_PARTITION; firstHop++) {
+            bestHop = countRoutes(firstHop) > countRoutes(bestHop) ? firstHop : bestHop;
+        }
+        checkCount = bestHop == DIRECT ? 0 : checkCount + 1;
+        if (checkCount == HANDOVER_CHECK_COUNT) {
+            LOG.warn("more gateways reach replica {} than this primary; handing over", bestHop - 1);
+        }
+        if (checkCount >= HANDOVER_CHECK_COUNT) {
+            replica.startHandover(bestHop - 1);
+        }
+        if (countRoutes(DIRECT) < routesByLinkId.size()) {
+            checkTimer.schedule(CHECK_INTERVAL_NS);
+        }
+    }
+
+    private long countRoutes(int firstHop) {
+        return routesByLinkId.values().stream()
+                .filter(route -> route.firstHop == firstHop)
+                .count();
+    }
+}

@@ -1,0 +1,92 @@
+package com.wakefield.wex.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.OutputBuffer;
+import com.wakefield.wex.transport.Timer;
+import java.util.List;
+
+/**
+ * Connects a gateway to a replica that it cannot reach itself. Messages pass unchanged in both directions, so the
+ * target serves the gateway like any other, and may forward in turn.
+ */
+final class LinkForwarder implements ConnectionHandler {
+    /** Past this much unsent output on one side, the other side is not read. */
+    private static final int MAX_PENDING_BYTES = 256 * 1024;
+
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+    private final Connection gateway;
+    private final Connection target;
+    private final OutputBuffer earlyFrames = new OutputBuffer();
+    private final Timer pollTimer;
+
+    LinkForwarder(
+            EventLoop loop, ClusterConfig config, NodeConfig node, Connection gateway, ForwardLinkDecoder request) {
+        List<NodeConfig> replicas = config.getReplicas(node.partition());
+        if (request.replicaIndex() >= replicas.size()) {
+            throw new ProtocolException(
+                    "replicaIndex is " + request.replicaIndex() + ", expected less than " + replicas.size());
+        }
+        this.gateway = gateway;
+        this.pollTimer = loop.createTimer(this::updateReadInterest);
+        this.target = loop.connect(
+                replicas.get(request.replicaIndex()).getEndpoint(Service.LINK),
+                ConnectionOptions.INTERNAL,
+                config.getNodeCredentials(node),
+                this);
+    }
+
+    void forwardToTarget(Frame frame) {
+        if (target.isOpen()) {
+            target.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
+        } else {
+            int offset = earlyFrames.claim(frame.getLength());
+            earlyFrames.getBuffer().putBytes(offset, frame.getBuffer(), frame.getOffset(), frame.getLength());
+        }
+        updateReadInterest();
+    }
+
+    void close() {
+        target.close();
+        earlyFrames.release();
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        target.sendFrames(earlyFrames);
+        updateReadInterest();
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+        gateway.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
+        updateReadInterest();
+    }
+
+    @Override
+    public void onClose(Connection connection, DisconnectReason reason, String message) {
+        gateway.disconnect(DisconnectReason.CLOSED, "cannot forward: " + message);
+    }
+
+    private void updateReadInterest() {
+        boolean targetHasCapacity = target.getPendingBytes() + earlyFrames.getPendingBytes() < MAX_PENDING_BYTES;
+        boolean gatewayHasCapacity = gateway.getPendingBytes() < MAX_PENDING_BYTES;
+        gateway.setReadEnabled(targetHasCapacity);
+        target.setReadEnabled(gatewayHasCapacity);
+        if (!(targetHasCapacity && gatewayHasCapacity) && !target.isClosed()) {
+            pollTimer.schedule(POLL_INTERVAL_NS);
+        }
+    }
+}
