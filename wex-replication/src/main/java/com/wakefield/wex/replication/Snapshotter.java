@@ -3,13 +3,13 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.replication.log.BackgroundFailures;
-import com.wakefield.wex.replication.log.BackgroundFailures.Job;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.OutputAppender;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.transport.BackgroundFailures;
+import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import org.agrona.DirectBuffer;

@@ -1,10 +1,10 @@
 package com.wakefield.wex.replication;
 
-import com.wakefield.wex.replication.log.BackgroundFailures;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.function.Supplier;

@@ -2,7 +2,8 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.log.BackgroundFailures.Job;
+import com.wakefield.wex.transport.BackgroundFailures;
+import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;

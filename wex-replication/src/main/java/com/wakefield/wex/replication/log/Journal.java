@@ -4,6 +4,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import java.io.IOException;

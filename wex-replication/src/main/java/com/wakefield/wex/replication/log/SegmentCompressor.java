@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.log.BackgroundFailures.Job;
+import com.wakefield.wex.transport.BackgroundFailures;
+import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Worker;
 import java.util.Optional;
 import java.util.function.Consumer;

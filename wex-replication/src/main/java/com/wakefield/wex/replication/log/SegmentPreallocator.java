@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.log;
 
-import com.wakefield.wex.replication.log.BackgroundFailures.Job;
+import com.wakefield.wex.transport.BackgroundFailures;
+import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;

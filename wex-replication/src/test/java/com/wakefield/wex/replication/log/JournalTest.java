@@ -12,6 +12,7 @@ import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;
 import java.nio.ByteBuffer;

@@ -1,10 +1,7 @@
-package com.wakefield.wex.replication.log;
+package com.wakefield.wex.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Worker;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -25,13 +22,14 @@ public final class BackgroundFailures {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundFailures.class);
     private static final long LOG_INTERVAL_NS = SECONDS.toNanos(60);
 
-    /** The work that a replica can trade without. */
+    /** The work that a node can run without. */
     public enum Job {
         PREALLOCATION,
         SNAPSHOT,
         COMPRESSION,
         ARCHIVE,
         READ,
+        CHECKPOINT,
         REPAIR;
 
         @Override
@@ -82,13 +80,14 @@ public final class BackgroundFailures {
         Arrays.stream(Job.values())
                 .forEach(job -> sink.addCounter(
                         "background_failures",
-                        "Failed attempts at background work on the replica's files. The log has the cause.",
+                        "Failed attempts at background work on the node's files. The log has the cause.",
                         failureCounts.getOrDefault(job, 0L),
                         "task",
                         job.toString()));
     }
 
-    private void recordFailure(Job job, Throwable failure) {
+    /** Call this on the event loop. */
+    public void recordFailure(Job job, Throwable failure) {
         failureCounts.merge(job, 1L, Long::sum);
         if (loop.getNowNs() >= nextLogTimesNs.getOrDefault(job, 0L)) {
             nextLogTimesNs.put(job, loop.getNowNs() + LOG_INTERVAL_NS);
