@@ -42,6 +42,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | Entry | Subject |
 |---|---|
 | [operator-commands](operator-commands.md) | The admin channel, the distribution of configuration, and the trade export |
+| [reference-data](reference-data.md) | Splits, renames, delistings and removed members, and keeping files and matchers in agreement |
 | [maintenance](maintenance.md) | Handover, drain, restart and replaced machines |
 | [monitoring-and-console](monitoring-and-console.md) | Metrics and the console at no cost to the event loops |
 | [local-clusters](local-clusters.md) | Starting, supervising and breaking a cluster on one machine |

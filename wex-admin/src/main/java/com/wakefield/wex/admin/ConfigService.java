@@ -3,6 +3,7 @@ package com.wakefield.wex.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.admin.ConfigOperations.Vote;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
@@ -57,8 +58,7 @@ public final class ConfigService {
         this.store = store;
         this.applier = applier;
         this.version = storedVersion;
-        this.nodeCredentials =
-                new Credentials(NODE_USERNAME, version.directory().readSecret());
+        this.nodeCredentials = createNodeCredentials(version.directory());
         updateLogins();
         registry.register(ConfigOperations.READ, (username, known) -> readFiles(username, known.revision()));
         // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
@@ -66,6 +66,11 @@ public final class ConfigService {
                 ? node.partition() + 1
                 : loop.getRandom().nextInt(version.config().getPartitionCount());
         new ConfigPoller(loop, nodeCredentials, partition, new PollListener());
+    }
+
+    /** Returns what the nodes of {@code directory} log in with at each other's admin ports. */
+    public static Credentials createNodeCredentials(ClusterDirectory directory) {
+        return new Credentials(NODE_USERNAME, directory.readSecret());
     }
 
     private ConfigFiles readFiles(String username, long knownRevision) {

@@ -4,7 +4,9 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.transport.Credentials;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Generates accounts and passwords. */
 public final class Accounts {
@@ -54,10 +56,18 @@ public final class Accounts {
         return accounts;
     }
 
-    /** Returns an account of {@code member} whose session and username none of {@code accounts} has. */
+    /**
+     * Returns an account of {@code member} with a session above those of {@code accounts} and {@code removedSessions}.
+     */
     public static Account generateNextAccount(
-            List<Account> accounts, String member, AccessProtocol protocol, RandomGenerator random) {
-        int session = accounts.stream().mapToInt(Account::session).max().orElse(0) + 1;
+            List<Account> accounts,
+            Set<Integer> removedSessions,
+            String member,
+            AccessProtocol protocol,
+            RandomGenerator random) {
+        int session = 1
+                + Stream.concat(accounts.stream().map(Account::session), removedSessions.stream())
+                        .reduce(0, Math::max);
         requireCount("session", session, 1, MarketRules.MAX_SESSION);
         // An ITCH username has only six characters.
         String prefix = protocol == AccessProtocol.ITCH ? "i" : EnumNames.format(protocol) + "-";

@@ -8,12 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Everything that a node reads from the cluster directory.
  *
  * @param clusterSecret the password of links between nodes. It depends on the day, so nodes of two days never connect
  * @param members the rows of members.csv; see {@link #getMemberRules}
+ * @param removedSessions the member of each session that no longer has an account
  * @param revision see {@link ConfigFiles#revision}
  */
 public record ClusterConfig(
@@ -25,6 +27,7 @@ public record ClusterConfig(
         String clusterSecret,
         TlsSettings tls,
         List<MemberRules> members,
+        Map<Integer, String> removedSessions,
         List<MarketCommand> startOfDayCommands,
         long revision) {
     public ClusterConfig {
@@ -32,6 +35,7 @@ public record ClusterConfig(
         listings = List.copyOf(listings);
         accounts = List.copyOf(accounts);
         members = List.copyOf(members);
+        removedSessions = Map.copyOf(removedSessions);
         startOfDayCommands = List.copyOf(startOfDayCommands);
     }
 
@@ -52,6 +56,7 @@ public record ClusterConfig(
                 clusterSecret,
                 TlsSettings.NONE,
                 List.of(),
+                Map.of(),
                 List.of(),
                 0);
     }
@@ -63,22 +68,62 @@ public record ClusterConfig(
 
     public ClusterConfig withDay(ClusterDay newDay) {
         return new ClusterConfig(
-                newDay, settings, nodes, listings, accounts, clusterSecret, tls, members, startOfDayCommands, revision);
+                newDay,
+                settings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                tls,
+                members,
+                removedSessions,
+                startOfDayCommands,
+                revision);
     }
 
     public ClusterConfig withAccounts(List<Account> newAccounts) {
         return new ClusterConfig(
-                day, settings, nodes, listings, newAccounts, clusterSecret, tls, members, startOfDayCommands, revision);
+                day,
+                settings,
+                nodes,
+                listings,
+                newAccounts,
+                clusterSecret,
+                tls,
+                members,
+                removedSessions,
+                startOfDayCommands,
+                revision);
     }
 
     public ClusterConfig withMembers(List<MemberRules> newMembers) {
         return new ClusterConfig(
-                day, settings, nodes, listings, accounts, clusterSecret, tls, newMembers, startOfDayCommands, revision);
+                day,
+                settings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                tls,
+                newMembers,
+                removedSessions,
+                startOfDayCommands,
+                revision);
     }
 
     public ClusterConfig withTls(TlsSettings newTls) {
         return new ClusterConfig(
-                day, settings, nodes, listings, accounts, clusterSecret, newTls, members, startOfDayCommands, revision);
+                day,
+                settings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                newTls,
+                members,
+                removedSessions,
+                startOfDayCommands,
+                revision);
     }
 
     public int getPartitionCount() {
@@ -177,6 +222,17 @@ public record ClusterConfig(
 
     public NodeIdentity getNodeIdentity(NodeConfig node) {
         return new NodeIdentity(node.name(), day.toString(), getReplicaSetName(node));
+    }
+
+    /** Describes two symbols, or two members, whose names differ only in case, if there are any. */
+    public Optional<String> findCaseConflict() {
+        return Names.findCaseConflict("symbol", List.of(), listSymbols())
+                .or(() -> Names.findCaseConflict(
+                        "member", List.of(), getMemberRules().keySet()));
+    }
+
+    List<String> listSymbols() {
+        return listings.stream().map(Listing::symbol).toList();
     }
 
     /** Returns what {@code node} authenticates with when it connects to another node. */

@@ -96,6 +96,7 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                 deriveSecret("wex-day-" + day.formatClusterId() + "-" + day.dayCounter() + "-" + day.tradingDay()),
                 clusterFile.tls(),
                 MembersFile.read(path.resolve(MembersFile.NAME), accounts),
+                RemovedSessionsFile.read(path, accounts),
                 StartOfDayFile.read(path.resolve(StartOfDayFile.NAME)),
                 ConfigFiles.readRevision(path));
     }
@@ -132,7 +133,7 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     /** Returns the cluster directory of an earlier day, with the files that it ended on. */
     public Path getPastDayDirectory(int tradingDay) {
-        return path.resolve("days").resolve(Integer.toString(tradingDay));
+        return path.resolve(PastDays.DIRECTORY_NAME).resolve(Integer.toString(tradingDay));
     }
 
     /** Returns the parent of the nodes' data directories of an earlier day. */

@@ -24,6 +24,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             CredentialsFile.NAME,
             MembersFile.NAME,
             DisabledMembersFile.NAME,
+            RemovedSessionsFile.NAME,
             StartOfDayFile.NAME,
             OperatorsFile.NAME,
             ClusterFile.NAME);

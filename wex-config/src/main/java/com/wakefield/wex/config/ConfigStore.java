@@ -8,7 +8,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.IoUtil;
@@ -22,6 +24,7 @@ public final class ConfigStore {
     private static final String PENDING_DIRECTORY_NAME = "config.pending";
     private static final String DRAFT_DIRECTORY_NAME = "config.draft";
     private static final String PREVIOUS_DIRECTORY_NAME = "config.previous";
+    private static final String HISTORY_DIRECTORY_NAME = "config.history";
     private static final String LOCK_FILE_NAME = "config.lock";
 
     private final Path path;
@@ -34,6 +37,7 @@ public final class ConfigStore {
     /** {@code opener} opens the directory {@code path} afresh, and may override parts of its cluster file. */
     public ConfigStore(Path path, Supplier<ClusterDirectory> opener) {
         ClusterDirectory.requireClusterFile(path);
+        PastDays.requireCurrentDay(path);
         this.path = path;
         this.opener = opener;
     }
@@ -64,6 +68,7 @@ public final class ConfigStore {
             ConfigFiles oldFiles = ConfigFiles.read(path);
             if (files.revision() > oldFiles.revision()) {
                 ConfigVersion draft = readVersion(writeDraft(files));
+                keepReplacedFiles(oldFiles, files);
                 keepOldFiles(oldFiles, draft.config().day());
                 renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
                 finishInstallation();
@@ -108,6 +113,11 @@ public final class ConfigStore {
         runLocked(() -> TextFiles.write(path.resolve(ConfigFiles.REVISION_FILE_NAME), "0\n"));
     }
 
+    /** Returns the day of {@code files}, without installing them. */
+    public ClusterDay readDay(ConfigFiles files) {
+        return callLocked(() -> writeDraft(files).readDay());
+    }
+
     private ConfigFiles readFiles() {
         return callLocked(() -> ConfigFiles.read(path));
     }
@@ -130,6 +140,16 @@ public final class ConfigStore {
                 TextFiles.read(path.resolve(ClusterDirectory.SECRET_FILE_NAME)));
     }
 
+    /** A command's rewrite drops comments and extra columns, of which these files may be the only copy. */
+    private void keepReplacedFiles(ConfigFiles oldFiles, ConfigFiles newFiles) {
+        Map<String, String> replacedTexts = new HashMap<>(oldFiles.textsByName());
+        replacedTexts.keySet().retainAll(oldFiles.listDifferences(newFiles));
+        if (!replacedTexts.isEmpty()) {
+            new ConfigFiles(oldFiles.revision(), replacedTexts)
+                    .write(path.resolve(HISTORY_DIRECTORY_NAME).resolve("before-" + newFiles.revision()));
+        }
+    }
+
     /** Keeps any unpublished edits. A day's last files become a cluster directory over that day's data. */
     private void keepOldFiles(ConfigFiles oldFiles, ClusterDay newDay) {
         oldFiles.write(path.resolve(PREVIOUS_DIRECTORY_NAME));
@@ -138,6 +158,7 @@ public final class ConfigStore {
         if (directory.readDay().precedes(newDay)) {
             Path dayPath = directory.getPastDayDirectory(tradingDay);
             Path dataRoot = directory.getPastDayDataRoot(tradingDay);
+            PastDays.writeMarker(dayPath);
             writeClusterDirectory(oldFiles, dayPath);
             directory
                     .clusterFile()

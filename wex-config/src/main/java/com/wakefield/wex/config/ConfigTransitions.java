@@ -1,49 +1,101 @@
 package com.wakefield.wex.config;
 
-import com.wakefield.wex.protocol.Prices;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import static java.util.stream.Collectors.toMap;
 
-/** What must not change within a trading day, because journals and sessions depend on it. */
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The changes of configuration that no running cluster can adopt, because journals and sessions depend on the old
+ * values.
+ */
 final class ConfigTransitions {
     private ConfigTransitions() {}
 
     /**
      * Throws an IllegalArgumentException unless a cluster that runs on {@code oldConfig} can adopt {@code newConfig}.
+     * Some of the remaining changes need a closed market, which only the matchers can confirm.
      */
     static void requireValid(ClusterConfig oldConfig, ClusterConfig newConfig) {
-        if (!newConfig.day().equals(oldConfig.day()) && !oldConfig.day().precedes(newConfig.day())) {
+        if (newConfig.day().equals(oldConfig.day())) {
+            validateReplicaSets(oldConfig, newConfig);
+            validateListings(oldConfig, newConfig);
+            validateAccounts(oldConfig, newConfig);
+        } else if (!oldConfig.day().precedes(newConfig.day())) {
             throw new IllegalArgumentException(newConfig.day() + " does not follow " + oldConfig.day());
         }
-        if (newConfig.day().equals(oldConfig.day())) {
-            Set<String> newFacts = listFixedFacts(newConfig);
-            for (String fact : listFixedFacts(oldConfig)) {
-                if (!newFacts.contains(fact)) {
-                    throw new IllegalArgumentException(fact + "; that cannot change during a trading day");
-                }
-            }
+        Names.findCaseConflict("symbol", oldConfig.listSymbols(), newConfig.listSymbols())
+                .or(() -> Names.findCaseConflict(
+                        "member",
+                        oldConfig.getMemberRules().keySet(),
+                        newConfig.getMemberRules().keySet()))
+                .ifPresent(conflict -> {
+                    throw new IllegalArgumentException(conflict);
+                });
+    }
+
+    private static void validateReplicaSets(ClusterConfig oldConfig, ClusterConfig newConfig) {
+        requireUnchanged("partition count", oldConfig.getPartitionCount(), newConfig.getPartitionCount());
+        for (int partition = 0; partition < oldConfig.getPartitionCount(); partition++) {
+            requireUnchanged(
+                    "replicas of partition " + partition,
+                    listNames(oldConfig.getReplicas(partition)),
+                    listNames(newConfig.getReplicas(partition)));
+        }
+        if (oldConfig.getFixShardCount() > 0) {
+            requireUnchanged(
+                    "FIX gateways",
+                    listNames(oldConfig.getNodes(NodeKind.FIX_GATEWAY)),
+                    listNames(newConfig.getNodes(NodeKind.FIX_GATEWAY)));
         }
     }
 
-    private static Set<String> listFixedFacts(ClusterConfig config) {
-        Set<String> facts = new LinkedHashSet<>();
-        facts.add("the partition count is " + config.getPartitionCount());
-        for (int partition = 0; partition < config.getPartitionCount(); partition++) {
-            facts.add("partition " + partition + " has the replicas " + listNames(config.getReplicas(partition)));
+    private static void validateListings(ClusterConfig oldConfig, ClusterConfig newConfig) {
+        Map<String, Integer> oldPartitions =
+                oldConfig.listings().stream().collect(toMap(Listing::symbol, Listing::partition));
+        for (Listing listing : newConfig.listings()) {
+            requireUnchanged(
+                    "partition of " + listing.symbol(),
+                    oldPartitions.getOrDefault(listing.symbol(), listing.partition()),
+                    listing.partition());
         }
-        if (config.getFixShardCount() > 0) {
-            facts.add("the FIX gateways are " + listNames(config.getNodes(NodeKind.FIX_GATEWAY)));
+    }
+
+    private static void validateAccounts(ClusterConfig oldConfig, ClusterConfig newConfig) {
+        Map<Integer, Account> newAccounts =
+                newConfig.accounts().stream().collect(toMap(Account::session, account -> account));
+        for (Account oldAccount : oldConfig.accounts()) {
+            Account newAccount = newAccounts.get(oldAccount.session());
+            if (newAccount != null) {
+                String session = " of session " + oldAccount.session();
+                requireUnchanged(
+                        "protocol" + session,
+                        EnumNames.format(oldAccount.protocol()),
+                        EnumNames.format(newAccount.protocol()));
+                requireUnchanged(
+                        "username" + session,
+                        oldAccount.credentials().username(),
+                        newAccount.credentials().username());
+            }
         }
-        for (Listing listing : config.listings()) {
-            facts.add("symbol " + listing.symbol() + " is listed on partition " + listing.partition()
-                    + " with the reference price " + Prices.format(listing.referencePrice()));
+        Map<Integer, String> newMembers = getMembersBySession(newConfig);
+        getMembersBySession(oldConfig)
+                .forEach((session, member) -> requireUnchanged(
+                        "member of session " + session, member, newMembers.getOrDefault(session, "none")));
+    }
+
+    private static Map<Integer, String> getMembersBySession(ClusterConfig config) {
+        Map<Integer, String> membersBySession = new TreeMap<>(config.removedSessions());
+        config.accounts().forEach(account -> membersBySession.put(account.session(), account.member()));
+        return membersBySession;
+    }
+
+    private static void requireUnchanged(String name, Object oldValue, Object newValue) {
+        if (!oldValue.equals(newValue)) {
+            throw new IllegalArgumentException(
+                    "the " + name + " cannot change during a trading day, from " + oldValue + " to " + newValue);
         }
-        for (Account account : config.accounts()) {
-            facts.add("session " + account.session() + " is the " + EnumNames.format(account.protocol()) + " account "
-                    + account.credentials().username() + " of " + account.member());
-        }
-        return facts;
     }
 
     private static List<String> listNames(List<NodeConfig> nodes) {

@@ -7,9 +7,10 @@ import org.agrona.DirectBuffer;
 /**
  * An operator's change to the state of the market. It goes to every partition, and repeating it has no effect.
  *
- * @param target the symbol of a halt or resumption, or the member of the kill switch; empty for the whole market
+ * @param target a symbol, or the member of the kill switch; empty for the whole market
+ * @param price of {@code SET_REFERENCE_PRICE}, in units of $0.0001
  */
-public record MarketCommand(Action action, String target) {
+public record MarketCommand(Action action, String target, int price) {
     /** {@code BLOCK} and {@code UNBLOCK} operate a member's kill switch. */
     public enum Action {
         OPEN,
@@ -17,14 +18,22 @@ public record MarketCommand(Action action, String target) {
         HALT,
         RESUME,
         BLOCK,
-        UNBLOCK
+        UNBLOCK,
+        SET_REFERENCE_PRICE
+    }
+
+    /** Creates a command that has no price. */
+    public MarketCommand(Action action, String target) {
+        this(action, target, 0);
     }
 
     public static MarketCommand forMarket(Action action) {
         return new MarketCommand(action, "");
     }
 
-    /** Returns the journal input, or throws an IllegalArgumentException if {@code target} is not a valid symbol. */
+    /**
+     * Returns the journal input, or throws an IllegalArgumentException if {@code target} or {@code price} is invalid.
+     */
     public DirectBuffer encodeInput() {
         return switch (action) {
             case OPEN, CLOSE -> ControlInputs.encodeMarketHours(action == Action.OPEN);
@@ -33,6 +42,12 @@ public record MarketCommand(Action action, String target) {
                         target.isEmpty() ? Symbols.ALL : Symbols.encode(target), action == Action.HALT);
             case BLOCK, UNBLOCK ->
                 ControlInputs.encodeKillSwitch(MemberRules.createDefault(target).getMemberId(), action == Action.BLOCK);
+            case SET_REFERENCE_PRICE -> {
+                if (price < 1) {
+                    throw new IllegalArgumentException("the reference price of '" + target + "' is missing");
+                }
+                yield ControlInputs.encodeReferencePrice(Symbols.encode(target), price);
+            }
         };
     }
 }

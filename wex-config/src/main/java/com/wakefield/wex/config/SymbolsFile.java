@@ -18,6 +18,9 @@ import org.apache.commons.csv.CSVFormat;
 public final class SymbolsFile {
     public static final String NAME = "symbols.csv";
 
+    /** ITCH's stock locates have 16 bits and start at 1. */
+    private static final int MAX_SYMBOLS_PER_PARTITION = 65_535;
+
     private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,2}0*)?) ?%?");
 
     /** SUM in upper case is a real symbol. */
@@ -82,7 +85,15 @@ public final class SymbolsFile {
     static List<Listing> readAssigned(Path file, int partitionCount) {
         try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price", "partition")) {
             int partitionColumn = csv.findColumn("partition");
-            return readRows(file, csv, () -> csv.getInt(partitionColumn, 0, partitionCount - 1));
+            int[] symbolCounts = new int[partitionCount];
+            return readRows(file, csv, () -> {
+                int partition = csv.getInt(partitionColumn, 0, partitionCount - 1);
+                if (++symbolCounts[partition] > MAX_SYMBOLS_PER_PARTITION) {
+                    throw csv.createError(
+                            "partition " + partition + " has more than " + MAX_SYMBOLS_PER_PARTITION + " symbols");
+                }
+                return partition;
+            });
         }
     }
 

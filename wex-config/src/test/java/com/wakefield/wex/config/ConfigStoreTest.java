@@ -3,6 +3,8 @@ package com.wakefield.wex.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +12,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigStoreTest {
     private static final int DAY = 2027_01_08;
@@ -74,7 +78,7 @@ class ConfigStoreTest {
                         original.files(),
                         1,
                         draft -> SymbolsFile.write(draft.path().resolve(SymbolsFile.NAME), listings)))
-                .hasMessageContainingAll("is listed on partition 1", "cannot change during a trading day");
+                .hasMessageContainingAll("the partition of", "cannot change during a trading day, from 1 to 0");
     }
 
     @Test
@@ -112,6 +116,70 @@ class ConfigStoreTest {
         ClusterDay day = version1.config().day();
         assertThat(store.loadVersion().config().day())
                 .isEqualTo(new ClusterDay(day.clusterId(), day.dayCounter(), 2027_01_11));
+    }
+
+    @Test
+    void shouldKeepEveryFileThatAChangeReplaces() {
+        store.installFiles(addMemberRow(1, "member-1"));
+        store.installFiles(addMemberRow(2, "member-2"));
+        store.installFiles(new ConfigFiles(3, original.files().textsByName()));
+
+        assertThat(path.resolve("config.history/before-2/members.csv"))
+                .content()
+                .contains("member-1");
+        assertThat(path.resolve("config.history/before-3").toFile().list())
+                .containsExactlyInAnyOrder(MembersFile.NAME, ConfigFiles.REVISION_FILE_NAME);
+    }
+
+    @Test
+    void shouldRefuseToWriteInAPastDayOrACopyOfIt(@TempDir Path otherPath) throws IOException {
+        store.installFiles(store.editFiles(
+                original.files(),
+                1,
+                draft -> draft.clusterFile()
+                        .withDay(original.config().day().createNextDay(DAY + 1))
+                        .write(draft.path().resolve(ClusterFile.NAME))));
+        Path copy = Files.move(path.resolve("days/" + DAY), otherPath.resolve("copy"));
+        Path dayWithoutMarker = path.resolve("days/" + (DAY - 1));
+        original.files().write(dayWithoutMarker);
+
+        for (Path pastDay : List.of(copy, dayWithoutMarker)) {
+            assertThatThrownBy(() -> new ConfigStore(pastDay)).hasMessageContaining("has ended and is read-only");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            symbols.csv     | \\z                   | 'acme,1,1,0'             | symbol acme differs from symbol ACME only in case
+            credentials.csv | \\z                   | '99,MEMBER-1,feed,f,p'   | member MEMBER-1 differs from member member-1 only in case
+            credentials.csv | 1,member-1,native     | '1,member-2,native'      | the member of session 1 cannot change during a trading day
+            credentials.csv | ,native,              | ',feed,'                 | the protocol of session 1 cannot change
+            credentials.csv | 1,member-1,native.*   | ''                       | the member of session 1 cannot change
+            cluster.toml    | replica-0-1           | other                    | the replicas of partition 0 cannot change
+            """)
+    void shouldRefuseAnEditWithItsCause(String name, String pattern, String replacement, String expectedCause) {
+        assertThatThrownBy(() -> store.editFiles(original.files(), 1, draft -> {
+                    Path file = draft.path().resolve(name);
+                    TextFiles.write(file, TextFiles.read(file).replaceFirst(pattern, replacement));
+                }))
+                .hasMessageContaining(expectedCause);
+    }
+
+    @Test
+    void shouldKeepChangingAClusterThatAlreadyHasSymbolsInTwoCases() {
+        Path file = path.resolve(SymbolsFile.NAME);
+        TextFiles.write(file, TextFiles.read(file) + "acme,1,1,0\n");
+        ConfigVersion version = store.loadVersion();
+
+        assertThat(store.editFiles(version.files(), 1, draft -> {}).revision()).isOne();
+        assertThat(version.config().findCaseConflict()).contains("symbol acme differs from symbol ACME only in case");
+    }
+
+    @Test
+    void shouldNotGiveARemovedSessionToAnotherMember() {
+        RemovedSessionsFile.write(path, Map.of(1, "former-member"));
+
+        assertThatThrownBy(store::loadVersion).hasMessageContaining("session 1 belonged to former-member");
     }
 
     private ConfigFiles addMemberRow(long revision, String member) {

@@ -22,18 +22,23 @@ final class Directory {
     private final Map<String, MemberPolicy> policiesByMember = new HashMap<>();
     private final Map<String, List<Account>> tradingAccountsByMember = new HashMap<>();
 
+    private List<Listing> listings = List.of();
+
     Directory(ClusterConfig config) {
         tradingDay = config.tradingDay();
         applyConfig(config);
     }
 
     void applyConfig(ClusterConfig config) {
-        // Within a day symbols are only added, usually at the end.
-        List<Listing> listings = config.listings();
-        for (int index = listings.size() - 1; index >= 0 && partitionsBySymbol.size() < listings.size(); index--) {
-            Listing listing = listings.get(index);
-            partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
+        // A delisted symbol keeps its route, so that its partition answers retries. Skipping the rows that have not
+        // changed saves milliseconds on the event loop.
+        for (int index = 0; index < config.listings().size(); index++) {
+            Listing listing = config.listings().get(index);
+            if (index >= listings.size() || !listings.get(index).symbol().equals(listing.symbol())) {
+                partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
+            }
         }
+        listings = config.listings();
         accountsByUsername.clear();
         tradingAccountsByMember.clear();
         config.getMemberRules().forEach((member, rules) -> getPolicy(member).setRules(rules));

@@ -24,6 +24,7 @@ import com.wakefield.wex.gateway.TestMember.Received;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.partition.MarketOperations.Command;
+import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -32,7 +33,9 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -139,7 +142,8 @@ class OperatorCommandsTest {
     void shouldExtendAConnectedDropCopyToANewSessionOfItsMember() {
         TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION);
         List<Account> accounts = new ArrayList<>(config.accounts());
-        Account added = Accounts.generateNextAccount(accounts, "member-1", AccessProtocol.NATIVE, new Random(1));
+        Account added =
+                Accounts.generateNextAccount(accounts, Set.of(), "member-1", AccessProtocol.NATIVE, new Random(1));
         accounts.add(added);
         applyRevision1(config.getNodes(NodeKind.GATEWAY), accounts, List.of());
 
@@ -204,6 +208,68 @@ class OperatorCommandsTest {
                 .containsExactlyInAnyOrder(ReportType.ACCEPTED, ReportType.CANCELED, ReportType.REJECTED);
     }
 
+    @Test
+    void shouldDelistOnlyWhileClosedAndStillAnswerARetryAsADuplicate() {
+        member.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+        List<Listing> listings = config.listings().stream()
+                .map(listing -> listing.symbol().equals("ACME") ? listing.withSymbol("NEWCO") : listing)
+                .toList();
+        applyRevision1(config.getNodes(NodeKind.GATEWAY), listings, config.accounts(), List.of());
+        applyRevision1(exchange.getReplicas(0), listings, config.accounts(), List.of());
+
+        assertThat(callPrimary(MarketOperations.EXECUTE, APPLY_REVISION_1).remainingDifferences())
+                .containsExactly("symbol ACME is listed, but not in symbols.csv; that change needs a closed market");
+        executeCommand(10, 0, MarketCommand.forMarket(MarketCommand.Action.CLOSE));
+        executeCommand(11, 1, MarketCommand.forMarket(MarketCommand.Action.OPEN));
+        replacePrimary();
+        member.enter(1, ACME, Side.BUY, 100);
+        member.enter(2, ACME, Side.BUY, 100);
+        member.enter(3, NEWCO, Side.BUY, 100);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReports())
+                .extracting(Received::type, Received::reason)
+                .containsExactly(
+                        tuple(ReportType.ACCEPTED, Reason.NONE),
+                        tuple(ReportType.CANCELED, Reason.MARKET_CLOSED),
+                        tuple(ReportType.MASS_CANCELED, Reason.MARKET_CLOSED),
+                        tuple(ReportType.DUPLICATE, Reason.NONE),
+                        tuple(ReportType.REJECTED, Reason.UNKNOWN_SYMBOL),
+                        tuple(ReportType.ACCEPTED, Reason.NONE));
+    }
+
+    @Test
+    void shouldNotListASymbolFromTheFilesOfANewPrimary() {
+        List<Listing> listings = new ArrayList<>(config.listings());
+        listings.add(new Listing("NEWCO", TestExchange.TEN_DOLLARS, 1, 0));
+        applyRevision1(exchange.getReplicas(0), listings, config.accounts(), List.of());
+
+        replacePrimary();
+
+        assertThat(callPrimary(MarketOperations.READ_STATUS, new Empty()).symbols())
+                .noneMatch(status -> status.symbol() == NEWCO);
+    }
+
+    @Test
+    void shouldSetAReferencePriceOrEndTheDayOnlyWhileClosedAndThenRefuseCommands() {
+        MarketCommand setPrice = new MarketCommand(MarketCommand.Action.SET_REFERENCE_PRICE, "ACME", 1);
+
+        assertThatThrownBy(() -> executeCommand(10, 0, setPrice)).hasMessage("the market is not closed");
+        assertThatThrownBy(() -> executeCommand(ReservedCommandIds.END_OF_DAY, 0))
+                .hasMessage("the market is not closed");
+        executeCommand(11, 0, MarketCommand.forMarket(MarketCommand.Action.CLOSE));
+        executeCommand(ReservedCommandIds.END_OF_DAY, 0);
+        executeCommand(ReservedCommandIds.END_OF_DAY, 0);
+        assertThatThrownBy(() -> executeCommand(12, 0, MarketCommand.forMarket(MarketCommand.Action.OPEN)))
+                .hasMessageContaining("has ended");
+    }
+
+    private void executeCommand(long commandId, long configRevision, MarketCommand... commands) {
+        callPrimary(
+                MarketOperations.EXECUTE, new Command(commandId, TRADING_DAY, "", configRevision, List.of(commands)));
+    }
+
     private SimulatedProcess enterInNewListing() {
         return enterInNewListing(0);
     }
@@ -242,6 +308,7 @@ class OperatorCommandsTest {
                 config.clusterSecret(),
                 config.tls(),
                 members,
+                Map.of(),
                 List.of(),
                 1);
         nodes.forEach(node ->

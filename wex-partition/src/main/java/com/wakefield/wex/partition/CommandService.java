@@ -2,8 +2,8 @@ package com.wakefield.wex.partition;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
@@ -13,19 +13,24 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.partition.MarketOperations.AuditRecords;
 import com.wakefield.wex.partition.MarketOperations.Command;
+import com.wakefield.wex.partition.MarketOperations.Outcome;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,11 +40,15 @@ import org.slf4j.LoggerFactory;
 final class CommandService {
     private static final Logger LOG = LoggerFactory.getLogger(CommandService.class);
 
-    /** Bounds how long the comparison with the reference data delays orders. */
-    private static final int ITEMS_PER_STEP = 32;
+    /** Bounds how long a change of the reference data delays orders. */
+    private static final int INPUTS_PER_STEP = 32;
 
     private static final long STEP_INTERVAL_NS = MILLISECONDS.toNanos(1);
-    private static final long START_OF_DAY_COMMAND_ID = 1;
+
+    /**
+     * Keeps the comparison out of a failover, and gives the command that has changed the files time to journal them.
+     */
+    private static final long COMPARISON_DELAY_NS = SECONDS.toNanos(2);
 
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
@@ -48,16 +57,19 @@ final class CommandService {
     private final List<MarketCommand> startOfDayCommands;
     private final Worker worker;
     private final Timer stepTimer;
+    private final Timer comparisonTimer;
     private ReferenceData referenceData;
+    private int differenceCount;
     private @Nullable PendingCommand pendingCommand;
 
-    /** {@code items} and then {@code inputs} remain to be journaled. */
+    /** {@code referenceInputs} and then {@code commandInputs} remain to be journaled. */
     private record PendingCommand(
             long commandId,
             long epoch,
-            Iterator<ReferenceData.Item> items,
-            Iterator<DirectBuffer> inputs,
-            CompletableFuture<Empty> reply) {}
+            Queue<DirectBuffer> referenceInputs,
+            Queue<DirectBuffer> commandInputs,
+            Outcome outcome,
+            CompletableFuture<Outcome> reply) {}
 
     CommandService(
             EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, ClusterConfig config, int partition) {
@@ -68,10 +80,11 @@ final class CommandService {
         this.startOfDayCommands = config.startOfDayCommands();
         this.worker = loop.createWorker("reference-data");
         this.stepTimer = loop.createTimer(this::continuePendingCommand);
+        this.comparisonTimer = loop.createTimer(this::reportDifferences);
         this.referenceData = ReferenceData.extract(config, partition);
         // Loads the encoders' classes, which would otherwise pause the matcher at the first command.
         for (MarketCommand.Action action : MarketCommand.Action.values()) {
-            MarketCommand.forMarket(action).encodeInput();
+            new MarketCommand(action, "A", 1).encodeInput();
         }
         ControlInputs.encodeAudit(0, "", "");
     }
@@ -85,8 +98,18 @@ final class CommandService {
                         new AuditRecords(getPrimaryState().getAuditTrail().copyRecords()));
     }
 
+    void collectMetrics(MetricSink sink) {
+        sink.addGauge(
+                "reference_data_differences",
+                "On a primary, the listings and sessions in which its files differ from its matcher.",
+                isPrimary() ? differenceCount : 0);
+    }
+
     void onConfigChange(ClusterConfig config) {
-        worker.submit(() -> ReferenceData.extract(config, partition), extracted -> referenceData = extracted);
+        worker.submit(() -> ReferenceData.extract(config, partition), extracted -> {
+            referenceData = extracted;
+            comparisonTimer.schedule(COMPARISON_DELAY_NS);
+        });
     }
 
     /**
@@ -94,65 +117,96 @@ final class CommandService {
      */
     void journalStartOfDay() {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
-        // Rules that the journal has are kept: an operator's command may be newer than this node's files.
-        int differenceCount = 0;
-        for (ReferenceData.Item item : referenceData.items()) {
-            if (item.isEqualIn(engine)) {
-                continue;
-            }
-            if (item.isMissingIn(engine)) {
-                sequencer.appendOwnInput(item.input());
-            } else {
-                differenceCount++;
-            }
-        }
-        if (differenceCount > 0) {
-            LOG.warn(
-                    "{} journaled collars or limits differ from the files; 'wex admin publish-config' applies the files",
-                    differenceCount);
-        }
-        if (!startOfDayCommands.isEmpty() && !engine.hasCommand(START_OF_DAY_COMMAND_ID)) {
+        boolean opensMarket = startOfDayCommands.isEmpty() && engine.getMarketStatus() != MarketStatus.CLOSED;
+        boolean lacksCommands = !startOfDayCommands.isEmpty() && !engine.hasCommand(ReservedCommandIds.START_OF_DAY);
+        referenceData.listMissingInputs(engine).forEach(sequencer::appendOwnInput);
+        if (opensMarket) {
+            // A new cluster's matcher is open already, but ITCH announces market hours only at this input.
+            sequencer.appendOwnInput(ControlInputs.encodeMarketHours(true));
+        } else if (lacksCommands) {
             startOfDayCommands.forEach(command -> sequencer.appendOwnInput(command.encodeInput()));
-            sequencer.appendOwnInput(ControlInputs.encodeAudit(START_OF_DAY_COMMAND_ID, "", StartOfDayFile.NAME));
+            sequencer.appendOwnInput(
+                    ControlInputs.encodeAudit(ReservedCommandIds.START_OF_DAY, "", StartOfDayFile.NAME));
+        }
+        differenceCount = 0;
+        comparisonTimer.schedule(COMPARISON_DELAY_NS);
+    }
+
+    private void reportDifferences() {
+        if (pendingCommand != null) {
+            comparisonTimer.schedule(COMPARISON_DELAY_NS);
+        } else if (isPrimary()) {
+            compareReferenceData((status, differences) -> {
+                differenceCount = differences.size();
+                if (differenceCount > 0) {
+                    LOG.error(
+                            "the matcher differs from this node's files in {} ways, and keeps the journaled values: {};"
+                                    + " run 'wex admin publish-config', or undo the edits",
+                            differenceCount,
+                            differences.get(0).description());
+                }
+            });
         }
     }
 
-    private CompletableFuture<Empty> executeCommand(String operator, Command command) {
+    private void compareReferenceData(BiConsumer<PartitionStatus, List<ReferenceData.Difference>> onComplete) {
+        PartitionStatus status = readStatus();
+        ReferenceData files = referenceData;
+        worker.submit(() -> files.listDifferences(status), differences -> onComplete.accept(status, differences));
+    }
+
+    private CompletableFuture<Outcome> executeCommand(String operator, Command command) {
         MatchingEngine engine = getPrimaryState().getEngine();
-        if (engine.hasCommand(command.commandId())) {
-            return CompletableFuture.completedFuture(new Empty());
-        }
-        requireExecutable(command);
-        pendingCommand = new PendingCommand(
-                command.commandId(),
-                replica.getServingEpoch(),
-                command.configRevision() == 0
-                        ? Collections.emptyIterator()
-                        : referenceData.items().iterator(),
-                encodeInputs(operator, command).iterator(),
-                new CompletableFuture<>());
-        stepTimer.schedule(0);
-        return pendingCommand.reply;
-    }
-
-    private void requireExecutable(Command command) {
         if (command.tradingDay() != tradingDay) {
             throw new OperationException("the trading day is " + tradingDay + ", not " + command.tradingDay());
+        }
+        if (engine.hasCommand(command.commandId())) {
+            return CompletableFuture.completedFuture(new Outcome(List.of()));
+        }
+        requireExecutable(command, engine);
+        PendingCommand pending = new PendingCommand(
+                command.commandId(),
+                replica.getServingEpoch(),
+                new ArrayDeque<>(),
+                encodeInputs(operator, command),
+                new Outcome(new ArrayList<>()),
+                new CompletableFuture<>());
+        pendingCommand = pending;
+        if (command.configRevision() == 0) {
+            stepTimer.schedule(0);
+        } else {
+            compareReferenceData((status, differences) -> {
+                addDifferences(pending, status.marketStatus(), differences);
+                stepTimer.schedule(0);
+            });
+        }
+        return pending.reply;
+    }
+
+    private void requireExecutable(Command command, MatchingEngine engine) {
+        if (engine.hasCommand(ReservedCommandIds.END_OF_DAY)) {
+            throw new OperationException("trading day " + tradingDay + " has ended; run 'wex admin next-day'");
         }
         if (command.text().length() > MarketOperations.MAX_TEXT_LENGTH) {
             throw new OperationException("the command exceeds " + MarketOperations.MAX_TEXT_LENGTH + " characters");
         }
-        if (command.configRevision() > referenceData.revision()) {
+        if (command.configRevision() > referenceData.config().revision()) {
             throw new OperationException("the node does not have configuration revision " + command.configRevision());
         }
-        // The comparison with the reference data must see the inputs of every earlier command.
+        // The market's status and the comparison with the files must reflect the inputs of every earlier command.
         if (pendingCommand != null) {
             throw new OperationException("an earlier command is not saved yet");
         }
+        boolean needsClosedMarket = command.commandId() == ReservedCommandIds.END_OF_DAY
+                || command.marketCommands().stream()
+                        .anyMatch(marketCommand -> marketCommand.action() == MarketCommand.Action.SET_REFERENCE_PRICE);
+        if (needsClosedMarket && engine.getMarketStatus() != MarketStatus.CLOSED) {
+            throw new OperationException("the market is not closed");
+        }
     }
 
-    private static List<DirectBuffer> encodeInputs(String operator, Command command) {
-        List<DirectBuffer> inputs = new ArrayList<>();
+    private static Queue<DirectBuffer> encodeInputs(String operator, Command command) {
+        Queue<DirectBuffer> inputs = new ArrayDeque<>();
         try {
             for (MarketCommand marketCommand : command.marketCommands()) {
                 inputs.add(marketCommand.encodeInput());
@@ -164,30 +218,38 @@ final class CommandService {
         return inputs;
     }
 
+    private static void addDifferences(
+            PendingCommand command, MarketStatus marketStatus, List<ReferenceData.Difference> differences) {
+        for (ReferenceData.Difference difference : differences) {
+            if (difference.isApplicable(marketStatus)) {
+                command.referenceInputs.addAll(difference.inputs());
+            } else {
+                command.outcome.remainingDifferences().add(difference.describeRefusal());
+            }
+        }
+    }
+
     private void continuePendingCommand() {
         PendingCommand command = requireNonNull(pendingCommand);
         if (!replica.canAppend(command.epoch)) {
             command.reply.completeExceptionally(new OperationException("no longer the primary"));
-            pendingCommand = null;
         } else if (replica.getDrainedStateMachine().getEngine().hasCommand(command.commandId)) {
-            command.reply.complete(new Empty());
-            pendingCommand = null;
+            command.reply.complete(command.outcome);
         } else {
             journalNextInputs(command);
             stepTimer.schedule(STEP_INTERVAL_NS);
+            return;
         }
+        pendingCommand = null;
     }
 
     private void journalNextInputs(PendingCommand command) {
-        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
-        for (int count = 0; count < ITEMS_PER_STEP && command.items.hasNext(); count++) {
-            ReferenceData.Item item = command.items.next();
-            if (!item.isEqualIn(engine)) {
-                sequencer.appendOwnInput(item.input());
-            }
+        for (int count = 0; count < INPUTS_PER_STEP && !command.referenceInputs.isEmpty(); count++) {
+            sequencer.appendOwnInput(command.referenceInputs.remove());
+            comparisonTimer.schedule(COMPARISON_DELAY_NS);
         }
-        while (!command.items.hasNext() && command.inputs.hasNext()) {
-            sequencer.appendOwnInput(command.inputs.next());
+        while (command.referenceInputs.isEmpty() && !command.commandInputs.isEmpty()) {
+            sequencer.appendOwnInput(command.commandInputs.remove());
         }
     }
 
@@ -198,9 +260,16 @@ final class CommandService {
             symbols.add(new SymbolStatus(
                     book.getSymbol(),
                     book.isHalted(),
+                    book.isDelisted(),
                     Recoveries.getOrdinal(book.getSymbolSequence()),
                     book.getTradeCount(),
-                    book.getLastTradePrice()));
+                    book.getReferencePrice(),
+                    book.getLastOrReferencePrice(),
+                    book.getCollarBasisPoints()));
+        }
+        List<MarketOperations.SessionStatus> sessions = new ArrayList<>();
+        for (int session : engine.getSessionsWithRules()) {
+            sessions.add(new MarketOperations.SessionStatus(session, requireNonNull(engine.findSessionRules(session))));
         }
         return new PartitionStatus(
                 engine.getTradingDay(),
@@ -209,11 +278,16 @@ final class CommandService {
                 engine.getRestingOrderCount(),
                 engine.hasUnfinishedMassCancel(),
                 engine.getBlockedMemberIds(),
-                symbols);
+                symbols,
+                sessions);
+    }
+
+    private boolean isPrimary() {
+        return replica.canAppend(replica.getServingEpoch());
     }
 
     private PartitionState getPrimaryState() {
-        if (!replica.canAppend(replica.getServingEpoch())) {
+        if (!isPrimary()) {
             throw new OperationException("not the primary");
         }
         return replica.getDrainedStateMachine();

@@ -6,14 +6,15 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import java.util.List;
 
 /** What operators ask of a partition. Only its primary answers. */
 public final class MarketOperations {
     /** Journals a command unless the journal has its ID, and replies once it is saved and applied. */
-    public static final Operation<Command, Empty> EXECUTE =
-            new Operation<>("execute-command", Command.class, Empty.class);
+    public static final Operation<Command, Outcome> EXECUTE =
+            new Operation<>("execute-command", Command.class, Outcome.class);
 
     public static final Operation<Empty, PartitionStatus> READ_STATUS =
             new Operation<>("read-market-status", Empty.class, PartitionStatus.class);
@@ -28,11 +29,14 @@ public final class MarketOperations {
      * One invocation of {@code wex admin}.
      *
      * @param text what the audit trail shows
-     * @param configRevision if not 0, the primary first journals the listings and limits of this revision or a later
+     * @param configRevision if not 0, the primary first journals the {@link ReferenceData} of this revision or a later
      *     one
      */
     public record Command(
             long commandId, int tradingDay, String text, long configRevision, List<MarketCommand> marketCommands) {}
+
+    /** The result of a journaled command: the differences from the files that the matcher could not adopt. */
+    public record Outcome(List<String> remainingDifferences) {}
 
     /**
      * A partition's state after the journal up to {@code position}.
@@ -46,14 +50,19 @@ public final class MarketOperations {
             int restingOrderCount,
             boolean canceling,
             List<Long> blockedMemberIds,
-            List<SymbolStatus> symbols) {
+            List<SymbolStatus> symbols,
+            List<SessionStatus> sessions) {
         public long countTrades() {
             return symbols.stream().mapToLong(SymbolStatus::tradeCount).sum();
         }
 
+        public long countListedSymbols() {
+            return symbols.stream().filter(status -> !status.delisted()).count();
+        }
+
         public List<String> listHaltedSymbols() {
             return symbols.stream()
-                    .filter(SymbolStatus::halted)
+                    .filter(status -> status.halted() && !status.delisted())
                     .map(status -> Symbols.decode(status.symbol()))
                     .toList();
         }
@@ -66,8 +75,24 @@ public final class MarketOperations {
         }
     }
 
-    /** One symbol's day so far. {@code halted} is its own halt, whatever the state of the market. */
-    public record SymbolStatus(long symbol, boolean halted, long eventCount, long tradeCount, int lastTradePrice) {}
+    /**
+     * One symbol's day so far.
+     *
+     * @param halted its own halt, whatever the state of the market
+     * @param lastOrReferencePrice that of its last trade, unless the reference price was set later
+     */
+    public record SymbolStatus(
+            long symbol,
+            boolean halted,
+            boolean delisted,
+            long eventCount,
+            long tradeCount,
+            int referencePrice,
+            int lastOrReferencePrice,
+            int collarBasisPoints) {}
+
+    /** The journaled rules of a trading session. */
+    public record SessionStatus(int session, SessionRules rules) {}
 
     /** A journaled command. {@code timestampNs} is that of its journal entry. */
     public record AuditRecord(long commandId, long timestampNs, String operator, String text) {}

@@ -1,67 +1,194 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.CredentialsFile;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.MembersFile;
+import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 
-/** What a configuration says about one partition, in the form that a primary compares with its matcher. */
-record ReferenceData(long revision, List<Item> items) {
-    /** One listing, or the rules of one session. */
-    interface Item {
-        /** Returns the journal input that sets this item. */
-        DirectBuffer input();
+/**
+ * What a configuration says about one partition. Its primary journals the differences from its matcher, and commands
+ * use the same comparison to refuse a change before they publish it.
+ */
+public record ReferenceData(ClusterConfig config, int partition, Map<Integer, SessionRules> rulesBySession) {
+    /** When a matcher can adopt what the files say. */
+    public enum Constraint {
+        NONE(""),
+        CLOSED_MARKET("; that change needs a closed market"),
+        UNSUPPORTED("; undo that edit");
 
-        boolean isMissingIn(MatchingEngine engine);
+        private final String hint;
 
-        boolean isEqualIn(MatchingEngine engine);
+        Constraint(String hint) {
+            this.hint = hint;
+        }
     }
 
-    /** This takes milliseconds, so a running replica calls it on a worker. */
-    static ReferenceData extract(ClusterConfig config, int partition) {
-        List<Item> items = new ArrayList<>();
-        for (Listing listing : config.listings()) {
-            if (listing.partition() == partition) {
-                long symbol = Symbols.encode(listing.symbol());
-                int collar = listing.collarBasisPoints();
-                items.add(new SymbolItem(
-                        symbol, collar, ControlInputs.encodeSymbolRules(symbol, listing.referencePrice(), collar)));
+    /** A disagreement between the files and a matcher, which {@code inputs} would end. */
+    public record Difference(String description, Constraint constraint, List<DirectBuffer> inputs) {
+        public boolean isApplicable(MarketStatus marketStatus) {
+            return constraint == Constraint.NONE
+                    || (constraint == Constraint.CLOSED_MARKET && marketStatus == MarketStatus.CLOSED);
+        }
+
+        /** Adds to the description why the difference is not {@linkplain #isApplicable applicable}. */
+        public String describeRefusal() {
+            return description + constraint.hint;
+        }
+    }
+
+    /** This takes milliseconds, as does {@link #listDifferences}, so a running replica calls both on a worker. */
+    public static ReferenceData extract(ClusterConfig config, int partition) {
+        return new ReferenceData(config, partition, config.getSessionRules());
+    }
+
+    /** Returns the differences from the matcher whose state is {@code status}. */
+    public List<Difference> listDifferences(PartitionStatus status) {
+        List<Difference> differences = new ArrayList<>();
+        compareSymbols(status, differences);
+        compareSessions(status, differences);
+        return differences;
+    }
+
+    /**
+     * Returns the inputs that {@code engine} needs before it takes orders: the listings of a new day, and the rules of
+     * sessions that have none, which would otherwise trade without limits. Any other change waits for a command,
+     * because this node's files may be older than the journal, or half edited.
+     */
+    List<DirectBuffer> listMissingInputs(MatchingEngine engine) {
+        List<DirectBuffer> inputs = new ArrayList<>();
+        // The listings precede all session rules in the journal.
+        if (engine.getSessionsWithRules().isEmpty()) {
+            for (Listing listing : config.listings()) {
+                if (listing.partition() == partition && engine.findBook(Symbols.encode(listing.symbol())) == null) {
+                    inputs.add(encodeSymbolRules(listing));
+                }
             }
         }
-        config.getSessionRules()
-                .forEach((session, rules) ->
-                        items.add(new SessionItem(session, rules, ControlInputs.encodeSessionRules(session, rules))));
-        return new ReferenceData(config.revision(), items);
+        rulesBySession.forEach((session, rules) -> {
+            if (engine.findSessionRules(session) == null) {
+                inputs.add(ControlInputs.encodeSessionRules(session, rules));
+            }
+        });
+        return inputs;
     }
 
-    private record SymbolItem(long symbol, int collarBasisPoints, DirectBuffer input) implements Item {
-        @Override
-        public boolean isMissingIn(MatchingEngine engine) {
-            return engine.findBook(symbol) == null;
+    private void compareSymbols(PartitionStatus status, List<Difference> differences) {
+        Map<String, Listing> listings = new LinkedHashMap<>();
+        config.listings().forEach(listing -> listings.put(listing.symbol(), listing));
+        for (SymbolStatus book : status.symbols()) {
+            String symbol = Symbols.decode(book.symbol());
+            Listing listing = listings.remove(symbol);
+            if (listing != null) {
+                compareListing(listing, book, differences);
+            } else if (!book.delisted()) {
+                differences.add(new Difference(
+                        "symbol " + symbol + " is listed, but not in " + SymbolsFile.NAME,
+                        Constraint.CLOSED_MARKET,
+                        List.of(ControlInputs.encodeDelisting(book.symbol(), true))));
+            }
         }
-
-        @Override
-        public boolean isEqualIn(MatchingEngine engine) {
-            OrderBook book = engine.findBook(symbol);
-            return book != null && book.getCollarBasisPoints() == collarBasisPoints;
+        for (Listing listing : listings.values()) {
+            if (listing.partition() == partition) {
+                differences.add(describeNewListing(listing, List.of(encodeSymbolRules(listing))));
+            }
         }
     }
 
-    private record SessionItem(int session, SessionRules rules, DirectBuffer input) implements Item {
-        @Override
-        public boolean isMissingIn(MatchingEngine engine) {
-            return engine.findSessionRules(session) == null;
+    private void compareListing(Listing listing, SymbolStatus book, List<Difference> differences) {
+        DirectBuffer priceInput = ControlInputs.encodeReferencePrice(book.symbol(), listing.referencePrice());
+        if (listing.partition() != partition) {
+            // A delisted symbol stays too: its sequence numbers continue, and retries of its orders must find their
+            // IDs.
+            differences.add(new Difference(
+                    describeValues("partition", listing, partition, listing.partition()),
+                    Constraint.UNSUPPORTED,
+                    List.of()));
+            return;
         }
+        if (book.delisted()) {
+            DirectBuffer relistInput = ControlInputs.encodeDelisting(book.symbol(), false);
+            differences.add(describeNewListing(listing, List.of(priceInput, encodeSymbolRules(listing), relistInput)));
+            return;
+        }
+        if (listing.referencePrice() != book.referencePrice()) {
+            String price = Prices.format(book.referencePrice());
+            differences.add(new Difference(
+                    describeValues("reference price", listing, price, Prices.format(listing.referencePrice())),
+                    Constraint.CLOSED_MARKET,
+                    List.of(priceInput)));
+        }
+        if (listing.collarBasisPoints() != book.collarBasisPoints()) {
+            String collar = formatPercent(book.collarBasisPoints());
+            differences.add(new Difference(
+                    describeValues("collar", listing, collar, formatPercent(listing.collarBasisPoints())),
+                    Constraint.NONE,
+                    List.of(encodeSymbolRules(listing))));
+        }
+    }
 
-        @Override
-        public boolean isEqualIn(MatchingEngine engine) {
-            return rules.equals(engine.findSessionRules(session));
+    private void compareSessions(PartitionStatus status, List<Difference> differences) {
+        Map<Integer, SessionRules> journaledRules = new LinkedHashMap<>();
+        status.sessions().forEach(session -> journaledRules.put(session.session(), session.rules()));
+        for (Account account : config.accounts()) {
+            SessionRules rules = rulesBySession.get(account.session());
+            SessionRules oldRules = journaledRules.remove(account.session());
+            if (oldRules != null && (rules == null || rules.memberId() != oldRules.memberId())) {
+                differences.add(new Difference(
+                        "session " + account.session() + " has another member or protocol in " + CredentialsFile.NAME,
+                        Constraint.UNSUPPORTED,
+                        List.of()));
+            } else if (rules != null && !rules.equals(oldRules)) {
+                differences.add(new Difference(
+                        "the limits of " + account.member() + " (session " + account.session() + ") differ from "
+                                + MembersFile.NAME,
+                        Constraint.NONE,
+                        List.of(ControlInputs.encodeSessionRules(account.session(), rules))));
+            }
         }
+        journaledRules.keySet().removeAll(config.removedSessions().keySet());
+        for (int session : journaledRules.keySet()) {
+            differences.add(new Difference(
+                    "session " + session + " was deleted from " + CredentialsFile.NAME
+                            + " without 'wex admin remove-member'",
+                    Constraint.UNSUPPORTED,
+                    List.of()));
+        }
+    }
+
+    private static Difference describeNewListing(Listing listing, List<DirectBuffer> inputs) {
+        return new Difference(
+                "symbol " + listing.symbol() + " is in " + SymbolsFile.NAME + ", but not listed",
+                Constraint.NONE,
+                inputs);
+    }
+
+    private static String describeValues(String name, Listing listing, Object journaledValue, Object fileValue) {
+        return "the " + name + " of " + listing.symbol() + " is " + journaledValue + ", but " + fileValue + " in "
+                + SymbolsFile.NAME;
+    }
+
+    private static String formatPercent(int basisPoints) {
+        return BigDecimal.valueOf(basisPoints, 2) + "%";
+    }
+
+    private static DirectBuffer encodeSymbolRules(Listing listing) {
+        return ControlInputs.encodeSymbolRules(
+                Symbols.encode(listing.symbol()), listing.referencePrice(), listing.collarBasisPoints());
     }
 }

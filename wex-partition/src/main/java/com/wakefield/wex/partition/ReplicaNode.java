@@ -66,6 +66,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
+        commandService.collectMetrics(sink);
         marketMonitor.collectMetrics(sink);
     }
 

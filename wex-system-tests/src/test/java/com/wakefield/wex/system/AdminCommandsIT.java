@@ -28,7 +28,7 @@ class AdminCommandsIT extends SystemTestBase {
         runWex("order enter --dir desk --session 13 buy 100 ACME 10");
 
         runAdmin("disable-member broker");
-        startWex("order reports --dir desk --session 13").expectFailure("wrong password");
+        startWex("order enter --dir desk --session 13 buy 100 ACME 10").expectFailure("wrong password");
         runAdmin("enable-member broker");
         assertThat(runWex("order reports --dir desk --session 13")).containsPattern("canceled .* reason=kill-switch");
 

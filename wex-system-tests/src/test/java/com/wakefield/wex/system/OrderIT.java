@@ -7,9 +7,11 @@ import com.wakefield.wex.cli.cluster.Launcher;
 import com.wakefield.wex.config.TextFiles;
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OrderIT extends SystemTestBase {
+
     @Test
     void shouldTradeByHandAndCopyTheReportsToTheDropCopy() {
         TextFiles.write(workingDirectory.resolve("symbols.csv"), "symbol,reference_price\nBRK.B,400\nACME,10\n");
@@ -25,7 +27,9 @@ class OrderIT extends SystemTestBase {
                 .contains("price=399.00 leaves_quantity=50");
         assertThat(runWex("order cancel --dir D 1 BRK.B --reduce-to 40")).contains("leaves_quantity=10");
         assertThat(runWex("order enter --dir D sell 5 ACME 10")).contains("order_id=3");
-        assertThat(runWex("order mass-cancel --dir D").lines().map(line -> line.substring(0, line.indexOf(' '))))
+        assertThat(runWex("order mass-cancel --dir D --session 1")
+                        .lines()
+                        .map(line -> line.substring(0, line.indexOf(' '))))
                 .containsExactlyInAnyOrder("canceled", "canceled", "mass-canceled", "mass-canceled");
         startWex("order cancel --dir D 1 BRK.B").expectFailure("the exchange answered not-open");
         startWex("order enter --dir D buy 1 NOSUCH 1").expectFailure("rejected: unknown-symbol");
@@ -35,6 +39,31 @@ class OrderIT extends SystemTestBase {
                 .hasSize(10)
                 .containsExactlyInAnyOrderElementsOf(
                         runWex("order reports --dir D").lines().toList());
+        startWex("order mass-cancel --dir D").expectFailure("Missing required option: '--session");
+        assertThat(runWex("admin audit --dir D"))
+                .containsPattern("admin +- +order enter buy 100 BRK.B 400.25 --session 1\n")
+                .containsPattern("admin +- +order mass-cancel --session 1\n");
+    }
+
+    @Test
+    void shouldReadReportsThroughAFailoverWithoutDisconnectingTheMember() {
+        createCluster("");
+        runWex("order enter --dir D buy 100 ACME 10");
+        WexProcess follower = startWex("order reports --dir D --session 1 --follow");
+        follower.waitWhileRunning(() -> follower.readOutput().contains("order_id=1 "));
+        runWex("order reports --dir D --session drop-copy-1");
+
+        killNodes(List.of(waitForPrimary()));
+        String primary = waitForPrimary().get("name").asText();
+        runWex("order enter --dir D buy 100 ACME 10");
+        follower.waitWhileRunning(() -> follower.readOutput().contains("order_id=2 "));
+
+        assertThat(follower.readOutput().lines()).hasSize(2);
+        // Only a journaled login can end another connection.
+        assertThat(runWex("journal dump --dir D --name " + primary).lines())
+                .filteredOn(line -> line.contains("login session="))
+                .extracting(line -> line.substring(line.indexOf("session=")))
+                .containsOnly("session=1 login_number=1", "session=1 login_number=2");
     }
 
     @Test

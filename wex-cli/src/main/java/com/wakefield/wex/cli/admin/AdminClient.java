@@ -4,6 +4,7 @@ import com.wakefield.wex.admin.AdminConnection;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Sends an operator's requests to nodes and blocks until they answer. Each request has its own connection. */
 public final class AdminClient implements AutoCloseable {
@@ -27,8 +29,14 @@ public final class AdminClient implements AutoCloseable {
     private final Duration timeout;
     private Credentials operator;
 
+    /** Creates a client that refuses to work unless the cluster is on the day of {@code localVersion}. */
     public AdminClient(ConfigVersion localVersion, Credentials operator, Duration timeout) {
-        this.configClient = new ConfigClient(this, localVersion);
+        this(localVersion, operator, timeout, localVersion.config().day()::equals);
+    }
+
+    /** Creates a client that works on, and updates the local directory to, a day that {@code acceptsDay} accepts. */
+    AdminClient(ConfigVersion localVersion, Credentials operator, Duration timeout, Predicate<ClusterDay> acceptsDay) {
+        this.configClient = new ConfigClient(this, localVersion, acceptsDay);
         this.operator = operator;
         this.timeout = timeout;
     }
@@ -50,9 +58,20 @@ public final class AdminClient implements AutoCloseable {
         return adoptOwnSecret(configClient.publishChange(editor));
     }
 
-    /** Changes the configuration of every node to the files of the local cluster directory. */
-    Publication publishLocalFiles() {
-        return adoptOwnSecret(configClient.publishLocalFiles());
+    /**
+     * Changes the configuration of every node to the local files. {@code addChecks} wraps the editor that copies them.
+     */
+    Publication publishLocalFiles(UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+        return adoptOwnSecret(configClient.publishLocalFiles(addChecks));
+    }
+
+    void requireNoLocalEdits() {
+        configClient.requireNoLocalEdits();
+    }
+
+    /** Makes this client use the local files as they are, without asking the replicas for newer ones. */
+    void useLocalFiles() {
+        configClient.useLocalFiles();
     }
 
     public String getOperatorName() {

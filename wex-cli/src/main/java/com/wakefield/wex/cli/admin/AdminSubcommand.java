@@ -2,46 +2,43 @@ package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.cli.cluster.DirectoryOption;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.MarketCommand;
-import com.wakefield.wex.config.OperatorsFile;
-import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.config.PastDays;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The options that all {@code wex admin} commands share, and the life cycle of their client. */
 public abstract class AdminSubcommand implements Callable<Integer> {
-    private static final Set<String> SHARED_OPTIONS = Set.of("--dir", "--operator", "--timeout");
-
     @Spec
     private CommandSpec spec;
 
     @Mixin
     private DirectoryOption directoryOption;
 
+    @Mixin
+    private OperatorOption operatorOption;
+
     @Option(
-            names = "--operator",
-            paramLabel = "NAME",
-            defaultValue = "${env:WEX_OPERATOR}",
-            description = "Who gives the command (default: WEX_OPERATOR, or the only row of D/operators.csv).")
-    private @Nullable String operatorName;
+            names = "--day",
+            paramLabel = "DAY",
+            converter = TradingDayConverter.class,
+            description =
+                    "The trading day that the command is for (default: that of D). On another, it changes nothing.")
+    private @Nullable Integer tradingDay;
 
     @Option(
             names = "--timeout",
@@ -52,9 +49,15 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
+        if (PastDays.isPastDay(directoryOption.getPath()) && runOnPastDay(directoryOption.getPath())) {
+            return 0;
+        }
         ConfigVersion version = new ConfigStore(directoryOption.getPath()).loadVersion();
-        try (AdminClient client =
-                new AdminClient(version, selectOperator(version), Duration.ofSeconds(timeoutSeconds))) {
+        try (AdminClient client = new AdminClient(
+                version,
+                operatorOption.selectOperator(version),
+                Duration.ofSeconds(timeoutSeconds),
+                clusterDay -> acceptsDay(version.config().day(), clusterDay))) {
             runCommand(client);
         }
         return 0;
@@ -62,6 +65,16 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     /** Does the command's work, or throws an exception whose message names the cause. */
     protected abstract void runCommand(AdminClient client) throws IOException, InterruptedException;
+
+    /** Does the command's work on the read-only directory of an earlier day, or returns false if it has none there. */
+    protected boolean runOnPastDay(Path directory) {
+        return false;
+    }
+
+    /** Returns whether the command updates a copy of the directory that is still on an earlier day, and then runs. */
+    protected boolean acceptsLaterDay() {
+        return false;
+    }
 
     /** Returns the cluster directory as it is on this host, for a command that must work while no replica answers. */
     protected final ClusterDirectory openLocalDirectory() {
@@ -114,34 +127,14 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         }
     }
 
-    /** Leaves out the options that all commands share. */
     private String formatCommandLine() {
-        StringJoiner words = new StringJoiner(" ").add(spec.name());
-        for (ArgSpec argument :
-                new LinkedHashSet<>(spec.commandLine().getParseResult().matchedArgs())) {
-            if (!(argument instanceof OptionSpec option)) {
-                argument.originalStringValues().forEach(words::add);
-            } else if (!SHARED_OPTIONS.contains(option.longestName())) {
-                words.add(option.longestName());
-                if (option.arity().max() > 0) {
-                    words.add(String.join(",", option.originalStringValues()));
-                }
-            }
-        }
-        return words.toString();
+        return OperatorOption.formatCommandLine(spec);
     }
 
-    private Credentials selectOperator(ConfigVersion version) {
-        List<Credentials> candidates = version.operators().stream()
-                .filter(operator -> operatorName == null || operator.username().equals(operatorName))
-                .toList();
-        if (candidates.size() != 1) {
-            throw new InputException(
-                    version.directory().path().resolve(OperatorsFile.NAME),
-                    candidates.isEmpty()
-                            ? "has no operator '" + operatorName + "'"
-                            : "has " + candidates.size() + " operators; select one with --operator");
+    private boolean acceptsDay(ClusterDay localDay, ClusterDay clusterDay) {
+        if (tradingDay != null) {
+            return clusterDay.tradingDay() == tradingDay;
         }
-        return candidates.get(0);
+        return clusterDay.equals(localDay) || (acceptsLaterDay() && localDay.precedes(clusterDay));
     }
 }

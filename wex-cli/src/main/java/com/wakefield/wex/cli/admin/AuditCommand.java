@@ -6,11 +6,15 @@ import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.output.TextTable;
+import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.partition.MarketOperations.AuditRecords;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,9 +26,24 @@ import picocli.CommandLine.Command;
 /** {@code wex admin audit}. */
 @Command(name = "audit", description = "Shows the day's commands, who gave them, and which partitions lack them.")
 final class AuditCommand extends AdminSubcommand {
+    /** The audit trail in the directory of an earlier day. */
+    static final String FILE_NAME = "audit.txt";
+
     @Override
     protected void runCommand(AdminClient client) {
         printAuditTrail(client, getOutput());
+    }
+
+    @Override
+    protected boolean runOnPastDay(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        if (Files.notExists(file)) {
+            throw new InputException(
+                    file,
+                    "only the host that ran 'wex admin next-day' has this file; 'wex journal dump' also shows the commands");
+        }
+        TextFiles.read(file).lines().forEach(getOutput()::println);
+        return true;
     }
 
     static void printAuditTrail(AdminClient client, PrintWriter output) {

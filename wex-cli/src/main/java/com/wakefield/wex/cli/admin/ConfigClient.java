@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The operator's side of the {@link ConfigOperations}. It keeps the local cluster directory current. */
@@ -29,10 +31,14 @@ final class ConfigClient {
 
     private final AdminClient client;
     private final ConfigStore store;
+    private final Predicate<ClusterDay> acceptsDay;
+    private final ConfigVersion startVersion;
     private ConfigVersion version;
     private boolean isCurrent;
 
-    ConfigClient(AdminClient client, ConfigVersion version) {
+    ConfigClient(AdminClient client, ConfigVersion version, Predicate<ClusterDay> acceptsDay) {
+        this.acceptsDay = acceptsDay;
+        this.startVersion = version;
         this.client = client;
         this.store = new ConfigStore(version.directory().path());
         this.version = version;
@@ -48,37 +54,51 @@ final class ConfigClient {
         return version;
     }
 
+    void useLocalFiles() {
+        isCurrent = true;
+    }
+
     /** Publishes the cluster's files as changed by {@code editor}. */
     Publication publishChange(Consumer<ClusterDirectory> editor) {
         return publishFiles((clusterFiles, revision) -> {
-            List<String> editedNames = version.files().listDifferences(clusterFiles);
-            if (version.getRevision() == clusterFiles.revision() && !editedNames.isEmpty()) {
-                throw new InputException(
-                        version.directory().path().resolve(editedNames.get(0)),
-                        "differs from what the nodes use; undo the edit, or run 'wex admin publish-config'");
-            }
+            requireNoLocalEdits(clusterFiles);
             return store.editFiles(clusterFiles, revision, editor);
         });
     }
 
     /** Publishes the local directory's files, which must be edits of the cluster's current revision. */
-    Publication publishLocalFiles() {
-        ConfigFiles localFiles = version.files();
-        ClusterDay localDay = version.config().day();
+    Publication publishLocalFiles(UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+        ConfigFiles localFiles = startVersion.files();
+        ClusterDay localDay = startVersion.config().day();
         return publishFiles((clusterFiles, revision) -> {
             if (clusterFiles.revision() > localFiles.revision()) {
                 throw new InputException(
                         version.directory().path(),
                         "was outdated and has been updated; repeat your edits, which are in config.previous");
             }
-            return store.editFiles(clusterFiles, revision, draft -> {
+            return store.editFiles(clusterFiles, revision, addChecks.apply(draft -> {
                 if (!draft.readDay().equals(localDay)) {
                     throw new IllegalArgumentException(
                             "only 'wex admin next-day' can change trading_day or day_counter, and cluster_id never changes");
                 }
                 localFiles.write(draft.path());
-            });
+            }));
         });
+    }
+
+    /** Fails as {@link #publishChange} would on a local file that has been edited and not published. */
+    void requireNoLocalEdits() {
+        requireNoLocalEdits(installNewestFiles(
+                client.callNodesUntil(getReplicas(), ConfigOperations.READ, NO_REVISION, this::hasReadQuorum)));
+    }
+
+    private void requireNoLocalEdits(ConfigFiles clusterFiles) {
+        List<String> editedNames = version.files().listDifferences(clusterFiles);
+        if (version.getRevision() == clusterFiles.revision() && !editedNames.isEmpty()) {
+            throw new InputException(
+                    version.directory().path().resolve(editedNames.get(0)),
+                    "differs from what the nodes use; undo the edit, or run 'wex admin publish-config'");
+        }
     }
 
     private Publication publishFiles(BiFunction<ConfigFiles, Long, ConfigFiles> change) {
@@ -117,10 +137,23 @@ final class ConfigClient {
         ConfigFiles newestFiles = reads.replies().values().stream()
                 .max(comparingLong(ConfigFiles::revision).thenComparing(version.files()::equals))
                 .orElseThrow(() -> new OperationException("no replica answered; " + reads.describeFailures()));
-        if (newestFiles.revision() > version.getRevision()) {
+        boolean isNewer = newestFiles.revision() > version.getRevision();
+        requireAcceptedDay(
+                isNewer ? store.readDay(newestFiles) : version.config().day());
+        if (isNewer) {
             version = store.installFiles(newestFiles);
         }
         return newestFiles;
+    }
+
+    private void requireAcceptedDay(ClusterDay day) {
+        if (!acceptsDay.test(day)) {
+            throw new IllegalStateException(
+                    "nothing has changed, because the command is for another trading day than the cluster's, "
+                            + day.tradingDay() + ". It is for --day, or else for the day of "
+                            + version.directory().path()
+                            + ", " + version.config().tradingDay() + ", which 'wex admin status' updates");
+        }
     }
 
     private List<NodeConfig> getReplicas() {

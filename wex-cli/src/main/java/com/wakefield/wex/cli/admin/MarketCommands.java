@@ -17,6 +17,7 @@ final class MarketCommands {
     static final class Open extends AdminSubcommand {
         @Override
         protected void runCommand(AdminClient client) {
+            MatcherStatuses.readAvailable(client).requireNoDifferences(client.getConfig());
             journalCommands(client, List.of(MarketCommand.forMarket(Action.OPEN)));
         }
     }
@@ -28,7 +29,7 @@ final class MarketCommands {
 
         @Override
         protected void runCommand(AdminClient client) {
-            journalCommands(client, scope.createCommands(Action.HALT, client.getConfig()));
+            journalCommands(client, scope.createCommands(Action.HALT, client));
         }
     }
 
@@ -39,7 +40,7 @@ final class MarketCommands {
 
         @Override
         protected void runCommand(AdminClient client) {
-            journalCommands(client, scope.createCommands(Action.RESUME, client.getConfig()));
+            journalCommands(client, scope.createCommands(Action.RESUME, client));
         }
     }
 

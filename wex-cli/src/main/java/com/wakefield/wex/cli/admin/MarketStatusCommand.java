@@ -11,6 +11,11 @@ import picocli.CommandLine.Command;
 @Command(name = "status", description = "Shows the state of the market in each partition.")
 final class MarketStatusCommand extends AdminSubcommand {
     @Override
+    protected boolean acceptsLaterDay() {
+        return true;
+    }
+
+    @Override
     protected void runCommand(AdminClient client) {
         NodeReplies<PartitionStatus> statuses =
                 new Primaries(client).callPrimaries(MarketOperations.READ_STATUS, new Empty());
@@ -21,12 +26,17 @@ final class MarketStatusCommand extends AdminSubcommand {
                         primary.partition(),
                         status.tradingDay(),
                         EnumNames.format(status.marketStatus()),
-                        status.symbols().size(),
+                        status.countListedSymbols(),
                         status.restingOrderCount(),
                         status.countTrades(),
                         String.join(",", status.listHaltedSymbols()),
                         String.join(",", status.listBlockedMembers(client.getConfig()))));
         table.print(getOutput());
+        new MatcherStatuses(statuses)
+                .describeDifferences(client.getConfig())
+                .ifPresent(differences ->
+                        printProgress("warning: the matchers differ from the files, until 'wex admin publish-config':"
+                                + differences));
         Primaries.requireAll(statuses);
     }
 }

@@ -4,12 +4,15 @@ import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.CredentialsFile;
 import com.wakefield.wex.config.DisabledMembersFile;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.MembersFile;
 import com.wakefield.wex.config.Names;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -41,7 +44,18 @@ final class MemberCommands {
 
         @Override
         protected void runCommand(AdminClient client) {
-            changeConfig(client, draft -> editAccounts(draft, this::addAccounts));
+            ClusterConfig config = client.getConfig();
+            Consumer<ClusterDirectory> editor = draft -> {
+                Set<Integer> removedSessions =
+                        draft.loadConfig().removedSessions().keySet();
+                editAccounts(draft, accounts -> addAccounts(accounts, removedSessions));
+            };
+            if (listOwnAccounts(config.accounts()).isEmpty()
+                    && config.removedSessions().containsValue(member)) {
+                changeConfig(client, editor, new MarketCommand(Action.UNBLOCK, member));
+            } else {
+                changeConfig(client, editor);
+            }
             TextTable table = new TextTable("SESSION", "PROTOCOL", "USERNAME");
             for (Account account : listOwnAccounts(client.getConfig().accounts())) {
                 table.addRow(
@@ -53,7 +67,7 @@ final class MemberCommands {
             printProgress("the passwords are in " + client.getDirectory().path().resolve(CredentialsFile.NAME));
         }
 
-        private void addAccounts(List<Account> accounts) {
+        private void addAccounts(List<Account> accounts, Set<Integer> removedSessions) {
             List<Account> ownAccounts = listOwnAccounts(accounts);
             if (ownAccounts.isEmpty()) {
                 Names.requireValid(member);
@@ -62,7 +76,8 @@ final class MemberCommands {
             protocolNames.forEach(name -> missingProtocols.add(EnumNames.parse(name, AccessProtocol.values())));
             ownAccounts.forEach(account -> missingProtocols.remove(account.protocol()));
             for (AccessProtocol protocol : missingProtocols) {
-                accounts.add(Accounts.generateNextAccount(accounts, member, protocol, new SecureRandom()));
+                accounts.add(
+                        Accounts.generateNextAccount(accounts, removedSessions, member, protocol, new SecureRandom()));
             }
         }
 
@@ -100,6 +115,40 @@ final class MemberCommands {
                     client,
                     draft -> editDisabledMembers(draft, member, Set::remove),
                     new MarketCommand(Action.UNBLOCK, member));
+        }
+    }
+
+    @Command(
+            name = "remove-member",
+            description = "While the market is closed, deletes a member's accounts and limits, and ends its logins.")
+    static final class RemoveMember extends AdminSubcommand {
+        @Parameters(paramLabel = "MEMBER")
+        private String member;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            MatcherStatuses matchers = MatcherStatuses.readAll(client);
+            matchers.requireClosedMarket("removing a member");
+            // The kill switch covers a gateway that is cut off, and so still has the accounts.
+            changeConfig(client, matchers.addChecks(this::removeMember), new MarketCommand(Action.BLOCK, member));
+        }
+
+        private void removeMember(ClusterDirectory draft) {
+            ClusterConfig config = draft.loadConfig();
+            if (!config.removedSessions().containsValue(member)) {
+                Accounts.requireMember(config.accounts(), member);
+            }
+            Set<String> disabledMembers = DisabledMembersFile.read(draft.path(), config.accounts());
+            if (disabledMembers.remove(member)) {
+                DisabledMembersFile.write(draft.path(), disabledMembers);
+            }
+            List<MemberRules> rows = new ArrayList<>(config.members());
+            if (rows.removeIf(rules -> rules.member().equals(member))) {
+                MembersFile.write(draft.path().resolve(MembersFile.NAME), rows);
+            }
+            editAccounts(
+                    draft,
+                    accounts -> accounts.removeIf(account -> account.member().equals(member)));
         }
     }
 

@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.admin;
 
-import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -22,8 +21,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,8 +39,8 @@ import picocli.CommandLine.Parameters;
             "If the current day has had no orders, DAY may be earlier, which corrects a wrong date."
         })
 final class NextDayCommand extends TopologyCommand {
-    @Parameters(paramLabel = "DAY", description = "YYYY-MM-DD or YYYYMMDD.")
-    private String dayText;
+    @Parameters(paramLabel = "DAY", converter = TradingDayConverter.class, description = "YYYY-MM-DD or YYYYMMDD.")
+    private int tradingDay;
 
     @Option(
             names = "--confirm",
@@ -75,12 +72,17 @@ final class NextDayCommand extends TopologyCommand {
     private @Nullable Integer basePort;
 
     @Override
+    protected boolean acceptsLaterDay() {
+        return true;
+    }
+
+    @Override
     protected void runCommand(AdminClient client) throws IOException, InterruptedException {
-        int tradingDay = parseDay();
+
         ClusterConfig config = client.getConfig();
         List<NodeConfig> readyNodes = findReadyNodes(client, config.nodes());
         if (tradingDay != config.tradingDay()) {
-            publishDay(client, tradingDay);
+            publishDay(client);
         } else if (!Set.copyOf(planNodes(config)).equals(Set.copyOf(config.nodes()))) {
             throw new IllegalArgumentException(
                     "trading day " + config.tradingDay() + " has already started, with " + config.getPartitionCount()
@@ -96,8 +98,7 @@ final class NextDayCommand extends TopologyCommand {
     }
 
     /** Checks the date and exports the trades. Returns the latest day that had orders. */
-    private int exportDay(AdminClient client, Map<NodeConfig, PartitionStatus> statuses, int tradingDay)
-            throws IOException {
+    private int exportDay(AdminClient client, Map<NodeConfig, PartitionStatus> statuses) throws IOException {
         TradeExport export = new TradeExport(client, statuses);
         int lastTradedDay = TradedDays.findLastTradedDay(client, statuses);
         new NextDateRules(client.getConfig().tradingDay(), lastTradedDay).requireValid(tradingDay, confirmed);
@@ -105,23 +106,25 @@ final class NextDayCommand extends TopologyCommand {
         return lastTradedDay;
     }
 
-    private void publishDay(AdminClient client, int tradingDay) throws IOException {
+    private void publishDay(AdminClient client) throws IOException {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
+        client.requireNoLocalEdits();
+        MatcherStatuses.readAll(client).requireNoDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
-        exportDay(client, primaries.waitForSettledStatuses(), tradingDay);
+        exportDay(client, primaries.waitForSettledStatuses());
         Primaries.requireAll(primaries.callPrimaries(
                 MarketOperations.EXECUTE,
                 new MarketOperations.Command(
                         ReservedCommandIds.END_OF_DAY, client.getConfig().tradingDay(), "end of day", 0, List.of())));
         // Until now, another operator could have opened the market again.
         Map<NodeConfig, PartitionStatus> statuses = primaries.waitForSettledStatuses();
-        int lastTradedDay = exportDay(client, statuses, tradingDay);
+        int lastTradedDay = exportDay(client, statuses);
         Path dayDirectory =
                 client.getDirectory().getPastDayDirectory(client.getConfig().tradingDay());
         StringWriter auditTrail = new StringWriter();
         AuditCommand.printAuditTrail(client, new PrintWriter(auditTrail));
-        TextFiles.write(dayDirectory.resolve("audit.txt"), auditTrail.toString());
+        TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
 
         Publication publication = client.publishConfig(draft -> {
             ClusterConfig config = draft.loadConfig();
@@ -186,14 +189,5 @@ final class NextDayCommand extends TopologyCommand {
 
     private int getPartitionCount(ClusterConfig config) {
         return requireNonNullElse(partitionCount, config.getPartitionCount());
-    }
-
-    private int parseDay() {
-        try {
-            return Integer.parseInt(
-                    LocalDate.parse(dayText.replace("-", ""), BASIC_ISO_DATE).format(BASIC_ISO_DATE));
-        } catch (DateTimeParseException e) {
-            throw new IllegalArgumentException("DAY '" + dayText + "' must be a date as YYYY-MM-DD or YYYYMMDD", e);
-        }
     }
 }

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the next day's reference data from the partitions' state at the close. */
 record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
@@ -43,16 +44,24 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
         List<Listing> listings = new ArrayList<>();
         for (Listing listing : config.listings()) {
             long symbol = Symbols.encode(listing.symbol());
-            SymbolStatus status = statusesBySymbol.getOrDefault(symbol, new SymbolStatus(symbol, false, 0, 0, 0));
-            double eventCount = status.eventCount() + priorEventCount * listing.weight() / oldTotalWeight;
+            SymbolStatus status = statusesBySymbol.get(symbol);
+            double eventCount =
+                    (status == null ? 0 : status.eventCount()) + priorEventCount * listing.weight() / oldTotalWeight;
             listings.add(new Listing(
                     listing.symbol(),
-                    status.tradeCount() == 0 ? listing.referencePrice() : status.lastTradePrice(),
+                    getClosingPrice(listing, status),
                     new BigDecimal(eventCount / totalEventCount, WEIGHT_PRECISION).doubleValue(),
                     NodeConfig.NO_PARTITION,
                     listing.collarBasisPoints()));
         }
         return Listings.assignPartitions(listings, partitionCount);
+    }
+
+    /** A price in the file that the matcher has not journaled is an edit, and so newer than the last trade. */
+    static int getClosingPrice(Listing listing, @Nullable SymbolStatus status) {
+        return status != null && status.referencePrice() == listing.referencePrice()
+                ? status.lastOrReferencePrice()
+                : listing.referencePrice();
     }
 
     /** The day starts closed. Symbols' halts and kill switches last until an operator ends them. */

@@ -37,6 +37,7 @@ final class PartitionTrades implements ReportListener {
         this.csv = new CsvWriter(file, replica.partition() == 0 ? List.of(HEADER.split(",")) : List.of());
         this.config = config;
         this.replica = replica;
+        config.removedSessions().forEach((session, member) -> memberCells.put(session, CsvWriter.formatText(member)));
         config.accounts()
                 .forEach(account -> memberCells.put(account.session(), CsvWriter.formatText(account.member())));
     }

@@ -13,6 +13,7 @@ import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +21,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 
 /** Sends the {@link MarketOperations} to every partition's primary, and retries through failovers until the timeout. */
 final class Primaries {
     private static final long RETRY_DELAY_MS = 50;
+
+    /** Longer than an election, so only a partition that is down is left out. */
+    private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(1);
 
     private final AdminClient client;
 
@@ -33,13 +38,38 @@ final class Primaries {
 
     /** Journals one {@link MarketOperations.Command} in every partition. */
     void executeCommands(String text, long configRevision, List<MarketCommand> commands) {
-        MarketOperations.Command command = new MarketOperations.Command(
+        List<String> differences = requireAll(
+                        callPrimaries(MarketOperations.EXECUTE, createCommand(text, configRevision, commands)))
+                .values()
+                .stream()
+                .flatMap(outcome -> outcome.remainingDifferences().stream())
+                .toList();
+        if (!differences.isEmpty()) {
+            throw new IllegalStateException(
+                    "every partition has journaled the command, but the matchers still differ from the files:"
+                            + MatcherStatuses.formatLines(differences));
+        }
+    }
+
+    /**
+     * Adds {@code text} to the audit trails of the partitions that are up. Throws an {@link OperationException} if none
+     * is.
+     */
+    void recordInAvailablePartitions(String text) {
+        NodeReplies<MarketOperations.Outcome> result =
+                callAvailablePrimaries(MarketOperations.EXECUTE, createCommand(text, 0, List.of()));
+        if (result.replies().isEmpty()) {
+            throw new OperationException("no partition has saved the audit record: " + result.describeFailures());
+        }
+    }
+
+    private MarketOperations.Command createCommand(String text, long configRevision, List<MarketCommand> commands) {
+        return new MarketOperations.Command(
                 new SecureRandom().nextLong(Integer.MAX_VALUE, Long.MAX_VALUE),
                 client.getConfig().tradingDay(),
                 text.substring(0, Math.min(text.length(), MarketOperations.MAX_TEXT_LENGTH)),
                 configRevision,
                 commands);
-        requireAll(callPrimaries(MarketOperations.EXECUTE, command));
     }
 
     /** Returns each partition's status by its primary, once any close has expired all orders. */
@@ -57,16 +87,33 @@ final class Primaries {
 
     /** Returns one reply per partition in their order, and the failures of the partitions that gave none. */
     <Q extends Record, R extends Record> NodeReplies<R> callPrimaries(Operation<Q, R> operation, Q request) {
-        long deadlineNs = System.nanoTime() + client.getTimeout().toNanos();
+        return callPrimaries(operation, request, client.getTimeout());
+    }
+
+    /** Like {@link #callPrimaries}, but waits only briefly for the other partitions once one has answered. */
+    <Q extends Record, R extends Record> NodeReplies<R> callAvailablePrimaries(Operation<Q, R> operation, Q request) {
+        return callPrimaries(operation, request, AVAILABILITY_TIMEOUT);
+    }
+
+    private <Q extends Record, R extends Record> NodeReplies<R> callPrimaries(
+            Operation<Q, R> operation, Q request, Duration partialResultTimeout) {
+        long startNs = System.nanoTime();
+        int partitionCount = client.getConfig().getPartitionCount();
+        IntPredicate isSufficient = replyCount -> replyCount >= partitionCount
+                || (replyCount > 0 && System.nanoTime() - startNs > partialResultTimeout.toNanos());
         Map<NodeConfig, R> replyPerPartition = new TreeMap<>(comparingInt(NodeConfig::partition));
         List<NodeConfig> candidates = new ArrayList<>(client.getConfig().getNodes(NodeKind.REPLICA));
         while (true) {
-            int missingCount = client.getConfig().getPartitionCount() - replyPerPartition.size();
-            NodeReplies<R> attempt =
-                    client.callNodesUntil(candidates, operation, request, replies -> replies.size() >= missingCount);
+
+            NodeReplies<R> attempt = client.callNodesUntil(
+                    candidates,
+                    operation,
+                    request,
+                    replies -> isSufficient.test(replyPerPartition.size() + replies.size()));
             replyPerPartition.putAll(attempt.replies());
             candidates.removeIf(replyPerPartition::containsKey);
-            if (candidates.isEmpty() || System.nanoTime() - deadlineNs > 0) {
+            if (isSufficient.test(replyPerPartition.size())
+                    || System.nanoTime() - startNs > client.getTimeout().toNanos()) {
                 Map<NodeConfig, String> failures = new LinkedHashMap<>(attempt.failures());
                 failures.keySet().retainAll(candidates);
                 return new NodeReplies<>(replyPerPartition, failures);

@@ -13,6 +13,9 @@ import picocli.CommandLine.Command;
 final class PublishConfigCommand extends AdminSubcommand {
     @Override
     protected void runCommand(AdminClient client) {
-        finishChange(client, client.publishLocalFiles(), List.of());
+        MatcherStatuses matchers = MatcherStatuses.readAvailable(client);
+        finishChange(client, client.publishLocalFiles(matchers::addChecks), List.of());
+        matchers.describeDifferences(client.getConfig())
+                .ifPresent(differences -> printProgress("these differences have ended:" + differences));
     }
 }

@@ -5,11 +5,19 @@ import static java.util.Comparator.comparingDouble;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.config.MarketCommand.Action;
 import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.Prices;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +46,12 @@ final class SymbolCommands {
 
         @Override
         protected void runCommand(AdminClient client) {
-            changeConfig(client, draft -> editListings(draft, this::addListing));
+            MatcherStatuses matchers = MatcherStatuses.readAll(client);
+            changeConfig(
+                    client, matchers.addChecks(draft -> editListings(draft, config -> addListing(config, matchers))));
         }
 
-        private List<Listing> addListing(ClusterConfig config) {
+        private List<Listing> addListing(ClusterConfig config, MatcherStatuses matchers) {
             double[] partitionWeights = new double[config.getPartitionCount()];
             config.listings().forEach(listing -> partitionWeights[listing.partition()] += listing.weight());
             Listing added = new Listing(
@@ -51,9 +61,10 @@ final class SymbolCommands {
                             ? Arrays.stream(partitionWeights).sum()
                                     / config.listings().size()
                             : SymbolsFile.parseWeight(weightText),
-                    IntStream.range(0, partitionWeights.length)
-                            .boxed()
-                            .min(comparingDouble(partition -> partitionWeights[partition]))
+                    findTodaysPartition(matchers, symbol)
+                            .or(() -> IntStream.range(0, partitionWeights.length)
+                                    .boxed()
+                                    .min(comparingDouble(partition -> partitionWeights[partition])))
                             .orElseThrow(),
                     SymbolsFile.parseCollarPercent(collarText));
             for (Listing listing : config.listings()) {
@@ -61,7 +72,8 @@ final class SymbolCommands {
                     if (listing.referencePrice() != added.referencePrice()
                             || listing.collarBasisPoints() != added.collarBasisPoints()) {
                         throw new IllegalArgumentException(
-                                "symbol " + symbol + " is already listed, with another reference price or collar");
+                                "symbol " + symbol + " is already listed, with another reference price or collar;"
+                                        + " use set-reference-price or set-collar");
                     }
                     return config.listings();
                 }
@@ -90,6 +102,130 @@ final class SymbolCommands {
                                 .toList();
                     }));
         }
+    }
+
+    @Command(
+            name = "set-reference-price",
+            description = "While the market is closed, sets the price that collars start from, as after a split.")
+    static final class SetReferencePrice extends AdminSubcommand {
+        @Parameters(index = "0", paramLabel = "SYMBOL")
+        private String symbol;
+
+        @Parameters(
+                index = "1",
+                paramLabel = "REFERENCE_PRICE",
+                description = "In dollars. It replaces the last trade's price.")
+        private String priceText;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            int price = SymbolsFile.parseReferencePrice(priceText);
+            MatcherStatuses matchers = MatcherStatuses.readAll(client);
+            matchers.requireClosedMarket("setting a reference price");
+            // The file may have this price already, from before the day's trades.
+            changeConfig(
+                    client,
+                    matchers.addChecks(draft -> editListings(
+                            draft,
+                            config -> replaceListing(config, symbol, listing -> listing.withReferencePrice(price)))),
+                    new MarketCommand(Action.SET_REFERENCE_PRICE, symbol, price));
+        }
+    }
+
+    @Command(
+            name = "rename-symbol",
+            description =
+                    "While the market is closed, delists a symbol and lists a new one with its price, collar and halt.")
+    static final class RenameSymbol extends AdminSubcommand {
+        @Parameters(index = "0", paramLabel = "SYMBOL")
+        private String symbol;
+
+        @Parameters(index = "1", paramLabel = "NEW_SYMBOL")
+        private String newSymbol;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            SymbolsFile.parseSymbol(newSymbol);
+            MatcherStatuses matchers = MatcherStatuses.readAll(client);
+            matchers.requireClosedMarket("renaming a symbol");
+            SymbolStatus status = requireJournaled(matchers, symbol);
+            Consumer<ClusterDirectory> editor =
+                    matchers.addChecks(draft -> editListings(draft, config -> renameListing(config, matchers, status)));
+            // A repeat never ends a halt that the new symbol has got since.
+            if (status.halted() || !status.delisted()) {
+                changeConfig(
+                        client, editor, new MarketCommand(status.halted() ? Action.HALT : Action.RESUME, newSymbol));
+            } else {
+                changeConfig(client, editor);
+            }
+        }
+
+        private List<Listing> renameListing(ClusterConfig config, MatcherStatuses matchers, SymbolStatus status) {
+            if (findListing(config, newSymbol).isPresent()) {
+                if (findListing(config, symbol).isPresent()) {
+                    throw new IllegalArgumentException("symbol " + newSymbol + " is already listed");
+                }
+                return config.listings();
+            }
+            return replaceListing(
+                    config,
+                    symbol,
+                    listing -> listing.withSymbol(newSymbol)
+                            .withReferencePrice(NextDayPlan.getClosingPrice(listing, status))
+                            .withPartition(
+                                    findTodaysPartition(matchers, newSymbol).orElse(listing.partition())));
+        }
+    }
+
+    @Command(
+            name = "delist-symbol",
+            description = "While the market is closed, removes a symbol. list-symbol undoes that.")
+    static final class DelistSymbol extends AdminSubcommand {
+        @Parameters(paramLabel = "SYMBOL")
+        private String symbol;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            MatcherStatuses matchers = MatcherStatuses.readAll(client);
+            matchers.requireClosedMarket("delisting a symbol");
+            SymbolStatus status = requireJournaled(matchers, symbol);
+            changeConfig(
+                    client,
+                    matchers.addChecks(draft -> editListings(
+                            draft,
+                            config -> config.listings().stream()
+                                    .filter(listing -> !listing.symbol().equals(symbol))
+                                    .toList())));
+            printProgress(
+                    "to undo it: wex admin list-symbol " + symbol + " " + Prices.format(status.lastOrReferencePrice())
+                            + " --collar " + BigDecimal.valueOf(status.collarBasisPoints(), 2));
+        }
+    }
+
+    /** A symbol that was delisted today passes, so that a command can be repeated. */
+    private static SymbolStatus requireJournaled(MatcherStatuses matchers, String symbol) {
+        return matchers.findSymbol(symbol)
+                .orElseThrow(() -> SymbolScope.createUnknownSymbolError(symbol))
+                .status();
+    }
+
+    /** A symbol that is listed again on the day of its delisting returns to the same partition. */
+    private static Optional<Integer> findTodaysPartition(MatcherStatuses matchers, String symbol) {
+        return matchers.findSymbol(symbol).map(MatcherStatuses.JournaledSymbol::partition);
+    }
+
+    private static Optional<Listing> findListing(ClusterConfig config, String symbol) {
+        return config.listings().stream()
+                .filter(listing -> listing.symbol().equals(symbol))
+                .findFirst();
+    }
+
+    private static List<Listing> replaceListing(ClusterConfig config, String symbol, UnaryOperator<Listing> editor) {
+        Listing oldListing =
+                findListing(config, symbol).orElseThrow(() -> SymbolScope.createUnknownSymbolError(symbol));
+        return config.listings().stream()
+                .map(listing -> listing.equals(oldListing) ? editor.apply(listing) : listing)
+                .toList();
     }
 
     private static void editListings(ClusterDirectory draft, Function<ClusterConfig, List<Listing>> editor) {

@@ -20,8 +20,16 @@ final class SymbolScope {
     @Option(names = "--market", description = "The whole market.")
     private boolean market;
 
-    List<MarketCommand> createCommands(MarketCommand.Action action, ClusterConfig config) {
-        requireListed(config);
+    List<MarketCommand> createCommands(MarketCommand.Action action, AdminClient client) {
+        for (String symbol : listUnknownSymbols(client.getConfig())) {
+            // A symbol that an edit has removed from the files trades until the edit is published.
+            if (MatcherStatuses.readAvailable(client)
+                    .findSymbol(symbol)
+                    .filter(found -> !found.status().delisted())
+                    .isEmpty()) {
+                throw createUnknownSymbolError(symbol);
+            }
+        }
         return market
                 ? List.of(MarketCommand.forMarket(action))
                 : symbols.stream()
@@ -30,17 +38,21 @@ final class SymbolScope {
     }
 
     Predicate<Listing> createFilter(ClusterConfig config) {
-        requireListed(config);
+        listUnknownSymbols(config).stream().findFirst().ifPresent(symbol -> {
+            throw createUnknownSymbolError(symbol);
+        });
         return listing -> market || symbols.contains(listing.symbol());
     }
 
-    private void requireListed(ClusterConfig config) {
+    static IllegalArgumentException createUnknownSymbolError(String symbol) {
+        return new IllegalArgumentException("symbol '" + symbol + "' is not listed");
+    }
+
+    private List<String> listUnknownSymbols(ClusterConfig config) {
         Set<String> listedSymbols =
                 config.listings().stream().map(Listing::symbol).collect(toSet());
-        for (String symbol : symbols) {
-            if (!listedSymbols.contains(symbol)) {
-                throw new IllegalArgumentException("symbol '" + symbol + "' is not listed");
-            }
-        }
+        return symbols.stream()
+                .filter(symbol -> !listedSymbols.contains(symbol))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.cluster;
 
+import com.wakefield.wex.cli.admin.EditedFiles;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.ConfigStore;
@@ -56,6 +57,10 @@ final class StartCommand implements Callable<Integer> {
                 cluster.stopNodes();
             }
             throw e;
+        }
+        // While the cluster runs, an edit may be unfinished, so only an operator publishes it.
+        if (!isNew && cluster.hasStartedAllNodes()) {
+            EditedFiles.publishDifferences(directory.path(), Duration.ofSeconds(timeoutSeconds), progress::println);
         }
         progress.println(
                 "all " + directory.getNodes().size() + " nodes are ready" + (isNew ? "; the market is open" : ""));

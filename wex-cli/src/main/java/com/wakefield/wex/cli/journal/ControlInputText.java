@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
+import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
@@ -17,6 +18,7 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
@@ -49,6 +51,20 @@ record ControlInputText(int session, long symbol, String text) {
             case SymbolRulesInputDecoder.TEMPLATE_ID -> {
                 SymbolRulesInputDecoder listing = input.decode(new SymbolRulesInputDecoder());
                 yield describeListing(listing.symbol(), listing.referencePrice(), listing.collarBasisPoints());
+            }
+            case ReferencePriceInputDecoder.TEMPLATE_ID -> {
+                ReferencePriceInputDecoder price = input.decode(new ReferencePriceInputDecoder());
+                yield describeSymbolInput(
+                        "set-reference-price",
+                        price.symbol(),
+                        " reference_price=" + Prices.format(price.referencePrice()));
+            }
+            case DelistInputDecoder.TEMPLATE_ID -> {
+                DelistInputDecoder delisting = input.decode(new DelistInputDecoder());
+                yield describeSymbolInput(
+                        Booleans.decode(delisting.delisted()) ? "delist-symbol" : "relist-symbol",
+                        delisting.symbol(),
+                        "");
             }
             case HaltInputDecoder.TEMPLATE_ID -> {
                 HaltInputDecoder halt = input.decode(new HaltInputDecoder());

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
@@ -20,12 +19,13 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A trading session with blocking methods, which prints every report that it receives. */
 final class ConsoleSession implements SessionListener, AutoCloseable {
@@ -34,25 +34,22 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(10);
 
-    private static final Set<ReportType> ACKNOWLEDGEMENTS =
-            Set.of(ReportType.ACCEPTED, ReportType.REPLACED, ReportType.CANCELED, ReportType.MASS_CANCELED);
-
-    private record StreamId(int session, int partition) {}
+    private static final Set<ReportType> REFUSALS = Set.of(
+            ReportType.REJECTED, ReportType.BUSY, ReportType.UNAVAILABLE, ReportType.DUPLICATE, ReportType.NOT_OPEN);
 
     private final EventLoop loop = new EventLoop(new SystemPlatform());
-    private final Map<StreamId, Long> pendingReplayCounts = new HashMap<>();
-    private final long streamCount;
+    private final Set<Integer> unconfirmedPartitions = new TreeSet<>();
+    private final int partitionCount;
     private final Duration timeout;
     private final ReportPrinter printer;
     private final TradingSession session;
     private long lastProgressNs = loop.getNowNs();
     private String disconnectDetail = "";
-    private String lastAnswer = "";
-    private boolean acknowledged;
+    private @Nullable String refusal;
 
-    ConsoleSession(
-            ClusterConfig config, Account account, ReplayStart replayStart, Duration timeout, ReportPrinter printer) {
-        this.streamCount = config.getPartitionCount() * countReportedSessions(config, account);
+    ConsoleSession(ClusterConfig config, Account account, Duration timeout, ReportPrinter printer) {
+        this.partitionCount = config.getPartitionCount();
+        IntStream.range(0, partitionCount).forEach(unconfirmedPartitions::add);
         this.timeout = timeout;
         this.printer = printer;
         List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
@@ -60,49 +57,39 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
                 .toList();
         this.session = new TradingSession(
                 loop,
-                new SessionOptions(gateways, account.credentials(), config.tradingDay(), replayStart, List.of()),
+                new SessionOptions(gateways, account.credentials(), config.tradingDay(), ReplayStart.LOGIN, List.of()),
                 this);
     }
 
-    /** Waits until every stream is open and has replayed the reports from before the login. */
-    void waitForAllStreams() {
-        waitUntil(
-                () -> pendingReplayCounts.size() == streamCount
-                        && pendingReplayCounts.values().stream().allMatch(count -> count <= 0),
-                "no request was sent: not every partition answered the login");
+    /** Waits until every partition has answered the login with the session's highest order ID. */
+    void waitForAllPartitions() {
+        waitUntil(unconfirmedPartitions::isEmpty, "no request was sent: not every partition answered the login");
     }
 
     /** Sends a request and waits for its reports. Throws an IllegalStateException if the exchange refuses it. */
     void sendAndWait(Consumer<TradingSession> request) {
-        waitUntil(() -> !pendingReplayCounts.isEmpty(), "no request was sent: no partition answered the login");
+        waitUntil(
+                () -> unconfirmedPartitions.size() < partitionCount,
+                "no request was sent: no partition answered the login");
         request.accept(session);
         waitUntil(() -> session.getUnansweredCount() == 0, "the request may still take effect, but got no answer");
         runLoopUntil(() -> loop.getNowNs() - lastProgressNs > LINGER_NS);
-        if (!acknowledged) {
-            throw new IllegalStateException("the exchange answered " + lastAnswer);
+        if (refusal != null) {
+            throw new IllegalStateException("the exchange answered " + refusal);
         }
-    }
-
-    /** Runs until the output is closed, and then throws an IllegalStateException. */
-    void followReports() {
-        runLoopUntil(() -> false);
     }
 
     @Override
     public void onStreamOpened(StreamOpenedDecoder stream) {
-        long replayCount = stream.lastReportSequence() - stream.nextReportSequence() + 1;
-        pendingReplayCounts.put(new StreamId(stream.session(), stream.partition()), replayCount);
+        unconfirmedPartitions.remove(stream.partition());
     }
 
     @Override
     public void onReport(ReportDecoder report) {
         printer.printReport(report);
         lastProgressNs = loop.getClock().getMonotonicNs();
-        pendingReplayCounts.computeIfPresent(
-                new StreamId(report.session(), report.partition()), (id, count) -> count - 1);
-        if (report.requestId() == session.getNextRequestId() - 1) {
-            acknowledged |= ACKNOWLEDGEMENTS.contains(report.reportType());
-            lastAnswer = EnumNames.format(report.reportType())
+        if (report.requestId() == session.getNextRequestId() - 1 && REFUSALS.contains(report.reportType())) {
+            refusal = EnumNames.format(report.reportType())
                     + (report.reason() == Reason.NONE ? "" : ": " + EnumNames.format(report.reason()));
         }
     }
@@ -119,15 +106,6 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         printer.flush();
     }
 
-    private static long countReportedSessions(ClusterConfig config, Account account) {
-        if (account.protocol() != AccessProtocol.DROP_COPY) {
-            return 1;
-        }
-        return config.accounts().stream()
-                .filter(other -> other.protocol().isTrading() && other.member().equals(account.member()))
-                .count();
-    }
-
     private void runLoopUntil(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
             loop.runOnce(MAX_WAIT_NS);
@@ -138,7 +116,10 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private void waitUntil(BooleanSupplier condition, String failure) {
         runLoopUntil(() -> condition.getAsBoolean() || loop.getNowNs() - lastProgressNs > timeout.toNanos());
         if (!condition.getAsBoolean()) {
-            throw new IllegalStateException(failure + " within " + timeout.toSeconds() + " s" + disconnectDetail);
+            throw new IllegalStateException(failure + " within " + timeout.toSeconds() + " s" + disconnectDetail
+                    + (unconfirmedPartitions.isEmpty()
+                            ? ""
+                            : "; partitions " + unconfirmedPartitions + " have not answered the login"));
         }
     }
 }

@@ -20,8 +20,9 @@ import picocli.CommandLine.Parameters;
         name = "order",
         description = {
             "Trades by hand, and prints the reports.",
-            "Each command logs in, which ends the session's other connection. New orders get the session's next ID."
-        })
+            "A request logs in, which ends the session's other connection, and is audited. New orders get the session's next ID."
+        },
+        subcommands = ReportsCommand.class)
 public final class OrderCommand {
     private static final Side[] SIDES = {Side.BUY, Side.SELL};
     private static final TimeInForce[] TIMES_IN_FORCE = {TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK};
@@ -29,7 +30,7 @@ public final class OrderCommand {
 
     @Command(name = "enter", description = "Enters an order.")
     void enterOrder(
-            @Mixin SessionOption login,
+            @Mixin OperatorLogin login,
             @Parameters(paramLabel = "buy|sell") String sideText,
             @Parameters(paramLabel = "QUANTITY") int quantity,
             @Parameters(paramLabel = "SYMBOL") String symbolText,
@@ -57,30 +58,30 @@ public final class OrderCommand {
         TimeInForce timeInForce =
                 EnumNames.parse(requireNonNullElse(timeInForceText, market ? "ioc" : "day"), TIMES_IN_FORCE);
         if (market) {
-            login.sendRequest(
+            login.sendOrder(
                     (session, orderId) -> session.enterMarket(orderId, symbol, side, quantity, timeInForce, flags));
         } else {
             int price = Prices.parse(priceText);
-            login.sendRequest(
+            login.sendOrder(
                     (session, orderId) -> session.enter(orderId, symbol, side, quantity, price, timeInForce, flags));
         }
     }
 
     @Command(name = "replace", description = "Gives an order a new total quantity and price.")
     void replaceOrder(
-            @Mixin SessionOption login,
+            @Mixin OperatorLogin login,
             @Parameters(paramLabel = "ORDER_ID", description = ORDER_ID_HELP) long firstOrderId,
             @Parameters(paramLabel = "QUANTITY", description = "The new total, earlier fills included.") int quantity,
             @Parameters(paramLabel = "SYMBOL") String symbolText,
             @Parameters(paramLabel = "PRICE", description = "The limit in dollars.") String priceText) {
         long symbol = Symbols.encode(symbolText);
         int price = Prices.parse(priceText);
-        login.sendRequest((session, orderId) -> session.replace(orderId, firstOrderId, symbol, quantity, price));
+        login.sendOrder((session, orderId) -> session.replace(orderId, firstOrderId, symbol, quantity, price));
     }
 
     @Command(name = "cancel", description = "Cancels an order, or a part of it.")
     void cancelOrder(
-            @Mixin SessionOption login,
+            @Mixin OperatorLogin login,
             @Parameters(paramLabel = "ORDER_ID", description = ORDER_ID_HELP) long firstOrderId,
             @Parameters(paramLabel = "SYMBOL") String symbolText,
             @Option(
@@ -94,16 +95,10 @@ public final class OrderCommand {
 
     @Command(name = "mass-cancel", description = "Cancels the session's orders in one symbol, or in all.")
     void cancelAllOrders(
-            @Mixin SessionOption login,
+            @Mixin OperatorLogin login,
             @Parameters(paramLabel = "SYMBOL", arity = "0..1") @Nullable String symbolText) {
+        login.requireExplicitSession();
         long symbol = symbolText == null ? Symbols.ALL : Symbols.encode(symbolText);
-        login.sendRequest((session, orderId) -> session.massCancel(orderId, symbol));
-    }
-
-    @Command(name = "reports", description = "Prints the day's reports of a trading session or a drop copy.")
-    void printReports(
-            @Mixin SessionOption login,
-            @Option(names = "--follow", description = "Keeps printing new reports until interrupted.") boolean follow) {
-        login.replayReports(follow);
+        login.sendOrder((session, orderId) -> session.massCancel(orderId, symbol));
     }
 }

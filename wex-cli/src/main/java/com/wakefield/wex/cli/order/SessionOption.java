@@ -1,24 +1,27 @@
 package com.wakefield.wex.cli.order;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.wakefield.wex.cli.cluster.DirectoryOption;
-import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.CredentialsFile;
-import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.config.PastDays;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** The options that choose a session. Each method logs in to that session, does one thing and logs out. */
+/** The options that choose a session. */
 final class SessionOption {
-    @Spec(Spec.Target.MIXEE)
-    private CommandSpec spec;
+    private static final String DEFAULT_SESSION = "1";
+    private static final int DEFAULT_TIMEOUT_SECONDS = 10;
+
+    /** Outlasts the restart of a partition's replicas. */
+    private static final int CANCEL_TIMEOUT_SECONDS = 60;
 
     @Mixin
     private DirectoryOption directoryOption;
@@ -26,56 +29,47 @@ final class SessionOption {
     @Option(
             names = "--session",
             paramLabel = "SESSION",
-            defaultValue = "1",
-            description = "A session number or username of D/credentials.csv (default: ${DEFAULT-VALUE}).")
-    private String sessionName;
+            description = "A session number or username of D/credentials.csv (default: " + DEFAULT_SESSION
+                    + ", except for mass-cancel).")
+    private @Nullable String sessionName;
 
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            defaultValue = "10",
-            description = "How long to wait for the exchange (default: ${DEFAULT-VALUE}).")
-    private int timeoutSeconds;
+            description = "How long to wait for the exchange (default: " + DEFAULT_TIMEOUT_SECONDS + ", or "
+                    + CANCEL_TIMEOUT_SECONDS + " for a cancel).")
+    private @Nullable Integer timeoutSeconds;
 
-    /** Sends a request that takes the session's next order ID, which is known once every partition has answered. */
-    void sendRequest(ObjLongConsumer<TradingSession> request) {
-        try (ConsoleSession console = connect(ReplayStart.LOGIN)) {
-            console.waitForAllStreams();
-            console.sendAndWait(session -> request.accept(session, session.getHighestOrderId() + 1));
-        }
+    boolean isExplicit() {
+        return sessionName != null;
     }
 
-    /** Sends a cancel, which needs no ID and so works while other partitions are down. */
-    void sendCancel(Consumer<TradingSession> request) {
-        try (ConsoleSession console = connect(ReplayStart.LOGIN)) {
-            console.sendAndWait(request);
-        }
+    Path getDirectory() {
+        return directoryOption.getPath();
     }
 
-    void replayReports(boolean follow) {
-        try (ConsoleSession console = connect(ReplayStart.START_OF_DAY)) {
-            console.waitForAllStreams();
-            if (follow) {
-                console.followReports();
-            }
-        }
+    Duration getTimeout() {
+        return Duration.ofSeconds(requireNonNullElse(timeoutSeconds, DEFAULT_TIMEOUT_SECONDS));
     }
 
-    private ConsoleSession connect(ReplayStart replayStart) {
-        ClusterConfig config = directoryOption.openDirectory().loadConfig();
-        ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut());
-        return new ConsoleSession(
-                config, findAccount(config), replayStart, Duration.ofSeconds(timeoutSeconds), printer);
+    Duration getCancelTimeout() {
+        return Duration.ofSeconds(requireNonNullElse(timeoutSeconds, CANCEL_TIMEOUT_SECONDS));
     }
 
-    private Account findAccount(ClusterConfig config) {
+    ClusterConfig loadConfig() {
+        PastDays.requireCurrentDay(getDirectory());
+        return directoryOption.openDirectory().loadConfig();
+    }
+
+    /** Returns the chosen account among those whose protocol passes {@code filter}, which {@code kind} describes. */
+    Account findAccount(ClusterConfig config, Predicate<AccessProtocol> filter, String kind) {
+        String name = requireNonNullElse(sessionName, DEFAULT_SESSION);
         return config.accounts().stream()
-                .filter(account ->
-                        account.protocol() == AccessProtocol.NATIVE || account.protocol() == AccessProtocol.DROP_COPY)
-                .filter(account -> sessionName.equals(account.credentials().username())
-                        || sessionName.equals(Integer.toString(account.session())))
+                .filter(account -> filter.test(account.protocol()))
+                .filter(account -> name.equals(account.credentials().username())
+                        || name.equals(Integer.toString(account.session())))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
-                        CredentialsFile.NAME + " has no native or drop-copy account for --session " + sessionName));
+                        CredentialsFile.NAME + " has no " + kind + " account for --session " + name));
     }
 }

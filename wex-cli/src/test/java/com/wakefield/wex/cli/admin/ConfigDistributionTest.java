@@ -38,6 +38,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,7 +149,8 @@ class ConfigDistributionTest {
                 .write(path.resolve(ClusterFile.NAME));
 
         try (AdminClient client = createClient(path)) {
-            assertThatThrownBy(client::publishLocalFiles).hasMessageContaining("only 'wex admin next-day'");
+            assertThatThrownBy(() -> client.publishLocalFiles(UnaryOperator.identity()))
+                    .hasMessageContaining("only 'wex admin next-day'");
         }
     }
 
@@ -159,7 +161,7 @@ class ConfigDistributionTest {
 
         try (AdminClient client = createClient(path)) {
             assertThatThrownBy(() -> client.publishConfig(draft -> {})).hasMessageContaining("symbols.csv: differs");
-            client.publishLocalFiles().requireComplete();
+            client.publishLocalFiles(UnaryOperator.identity()).requireComplete();
         }
 
         assertThat(listSymbols(ClusterDirectory.load(root.resolve(GATEWAY)))).contains("EDITED");

@@ -1,0 +1,143 @@
+package com.wakefield.wex.cli.admin;
+
+import static java.util.stream.Collectors.joining;
+
+import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.RemovedSessionsFile;
+import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.partition.ReferenceData;
+import com.wakefield.wex.partition.ReferenceData.Difference;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Symbols;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The reference data that the matchers have journaled, against which a command checks files before it publishes them.
+ */
+final class MatcherStatuses {
+    private static final int MAX_DESCRIBED_COUNT = 10;
+
+    private final NodeReplies<PartitionStatus> statuses;
+
+    /** A symbol that {@code partition} has listed today. It may have been delisted since. */
+    record JournaledSymbol(int partition, SymbolStatus status) {}
+
+    MatcherStatuses(NodeReplies<PartitionStatus> statuses) {
+        this.statuses = statuses;
+    }
+
+    /** Asks every partition, and throws an {@link OperationException} if one does not answer. */
+    static MatcherStatuses readAll(AdminClient client) {
+        NodeReplies<PartitionStatus> statuses =
+                new Primaries(client).callPrimaries(MarketOperations.READ_STATUS, new Empty());
+        Primaries.requireAll(statuses);
+        return new MatcherStatuses(statuses);
+    }
+
+    /** Asks the partitions that have a primary. */
+    static MatcherStatuses readAvailable(AdminClient client) {
+        return new MatcherStatuses(
+                new Primaries(client).callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty()));
+    }
+
+    Optional<JournaledSymbol> findSymbol(String symbol) {
+        long encodedSymbol = Symbols.encode(symbol);
+        return statuses.replies().entrySet().stream()
+                .flatMap(reply -> reply.getValue().symbols().stream()
+                        .filter(status -> status.symbol() == encodedSymbol)
+                        .map(status -> new JournaledSymbol(reply.getKey().partition(), status)))
+                .findFirst();
+    }
+
+    /** Describes how {@code config} differs from the matchers, if it does. */
+    Optional<String> describeDifferences(ClusterConfig config) {
+        return joinDescriptions(config, (difference, status) -> true, Difference::description);
+    }
+
+    void requireNoDifferences(ClusterConfig config) {
+        describeDifferences(config).ifPresent(differences -> {
+            throw new IllegalStateException("nothing has changed, because the matchers differ from the files:"
+                    + differences + "\nRun 'wex admin publish-config', or undo the edits");
+        });
+    }
+
+    /** Throws an IllegalStateException that names {@code change} unless every partition is closed. */
+    void requireClosedMarket(String change) {
+        Primaries.requireAll(statuses).forEach((primary, status) -> {
+            if (status.marketStatus() != MarketStatus.CLOSED) {
+                throw new IllegalStateException(change + " needs a closed market, but partition " + primary.partition()
+                        + " is " + EnumNames.format(status.marketStatus()));
+            }
+        });
+    }
+
+    /** Returns an editor that runs {@code editor}, records the sessions that it removes, and checks the result. */
+    Consumer<ClusterDirectory> addChecks(Consumer<ClusterDirectory> editor) {
+        return draft -> {
+            ClusterConfig oldConfig = draft.loadConfig();
+            editor.accept(draft);
+            ClusterDirectory edited = ClusterDirectory.open(draft.path());
+            ClusterConfig newConfig = edited.loadConfig();
+            Map<Integer, String> removedSessions = new TreeMap<>();
+            oldConfig.accounts().forEach(account -> removedSessions.put(account.session(), account.member()));
+            newConfig.accounts().forEach(account -> removedSessions.remove(account.session()));
+            if (!removedSessions.isEmpty()) {
+                requireClosedMarket("removing an account");
+                removedSessions.putAll(oldConfig.removedSessions());
+                RemovedSessionsFile.write(draft.path(), removedSessions);
+                newConfig = edited.loadConfig();
+            }
+            if (!oldConfig.listings().equals(newConfig.listings())) {
+                Primaries.requireAll(statuses);
+            }
+            requireApplicable(newConfig);
+        };
+    }
+
+    private void requireApplicable(ClusterConfig config) {
+        joinDescriptions(
+                        config,
+                        (difference, status) -> !difference.isApplicable(status.marketStatus()),
+                        Difference::describeRefusal)
+                .ifPresent(refusals -> {
+                    throw new IllegalArgumentException("the matchers cannot adopt these files:" + refusals);
+                });
+    }
+
+    private Optional<String> joinDescriptions(
+            ClusterConfig config,
+            BiPredicate<Difference, PartitionStatus> filter,
+            Function<Difference, String> formatter) {
+        List<String> descriptions = statuses.replies().entrySet().stream()
+                .flatMap(reply ->
+                        ReferenceData.extract(config, reply.getKey().partition())
+                                .listDifferences(reply.getValue())
+                                .stream()
+                                .filter(difference -> filter.test(difference, reply.getValue())))
+                .map(formatter)
+                .toList();
+        return descriptions.isEmpty() ? Optional.empty() : Optional.of(formatLines(descriptions));
+    }
+
+    /** Puts each distinct one of {@code descriptions} on a new line, and counts those that do not fit on a screen. */
+    static String formatLines(List<String> descriptions) {
+        List<String> lines = descriptions.stream().distinct().toList();
+        int omittedCount = lines.size() - MAX_DESCRIBED_COUNT;
+        return lines.stream()
+                        .limit(MAX_DESCRIBED_COUNT)
+                        .map(line -> "\n  " + line)
+                        .collect(joining())
+                + (omittedCount > 0 ? "\n  and " + omittedCount + " more" : "");
+    }
+}

@@ -1,0 +1,87 @@
+package com.wakefield.wex.cli.order;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code wex order reports}. */
+@Command(
+        name = "reports",
+        description =
+                "Prints the day's reports of a trading session or a drop copy. It does not log in, so it disconnects nobody.")
+final class ReportsCommand implements Runnable {
+    private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(10);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private SessionOption sessionOption;
+
+    @Option(names = "--follow", description = "Keeps printing new reports until interrupted.")
+    private boolean follow;
+
+    private long lastProgressNs;
+
+    @Override
+    public void run() {
+        ClusterConfig config = sessionOption.loadConfig();
+        Account account = sessionOption.findAccount(
+                config,
+                protocol -> protocol != AccessProtocol.ITCH && protocol != AccessProtocol.FEED,
+                "trading or drop-copy");
+        ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut());
+        try (EventLoop loop = new EventLoop(new SystemPlatform())) {
+            lastProgressNs = loop.getNowNs();
+            ReportListener listener = report -> {
+                printer.printReport(report);
+                lastProgressNs = loop.getClock().getMonotonicNs();
+            };
+            List<ReportReader> readers = IntStream.range(0, config.getPartitionCount())
+                    .mapToObj(partition ->
+                            new ReportReader(loop, config, partition, listSessions(config, account), listener))
+                    .toList();
+            while (!readers.stream().allMatch(ReportReader::hasReplayed) || follow) {
+                loop.runOnce(MAX_WAIT_NS);
+                printer.flush();
+                requireProgress(readers, loop.getNowNs());
+            }
+            CloseHelper.closeAll(readers);
+        }
+    }
+
+    private void requireProgress(List<ReportReader> readers, long nowNs) {
+        Duration timeout = sessionOption.getTimeout();
+        for (int partition = 0; partition < readers.size(); partition++) {
+            if (nowNs - lastProgressNs > timeout.toNanos()
+                    && !readers.get(partition).hasReplayed()) {
+                throw new IllegalStateException("cannot read all reports of partition " + partition + " within "
+                        + timeout.toSeconds() + " s: " + readers.get(partition).getLastFailure());
+            }
+        }
+    }
+
+    private static List<Integer> listSessions(ClusterConfig config, Account account) {
+        return account.protocol().isTrading()
+                ? List.of(account.session())
+                : config.accounts().stream()
+                        .filter(other ->
+                                other.protocol().isTrading() && other.member().equals(account.member()))
+                        .map(Account::session)
+                        .toList();
+    }
+}
