@@ -13,6 +13,9 @@
     <field name="maxOpenOrdersPerSession" id="2" type="int32"/>
     <field name="rulesVersion" id="3" type="uint16"/>
     <field name="partition" id="4" type="uint16"/>
+    <field name="utcOffsetSeconds" id="5" type="OptionalInt32" sinceVersion="2" description="See UtcOffsets.java."/>
+    <field name="transitionNs" id="6" type="OptionalInt64" sinceVersion="2"/>
+    <field name="nextUtcOffsetSeconds" id="7" type="OptionalInt32" sinceVersion="2"/>
   </sbe:message>
 
   <sbe:message name="LoginInput" id="32" description="Fences lower login numbers. No effect unless it is the highest.">

@@ -131,6 +131,11 @@ final class BinaryFeedServer implements Acceptor {
     }
 
     @Override
+    public boolean isolatesExceptions() {
+        return true;
+    }
+
+    @Override
     public ConnectionHandler accept(Connection connection, String username) {
         Account account = accountsByUsername.get(username);
         FeedQuotas quotas = account == null ? conflator.getNodeQuotas() : conflator.getAccountQuotas();

@@ -5,38 +5,38 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.marketdata.CheckpointFile.Header;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
-import com.wakefield.wex.marketdata.itch.ItchPosition;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
-import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.agrona.CloseHelper;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.io.ExpandableDirectBufferOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves a publisher's state, so that a restart replays only the end of the journal. The state can be recomputed, so an
- * unusable checkpoint is discarded.
+ * Saves a publisher's state, so that a restart replays only the end of the journal. After a failure, the previous
+ * checkpoint remains until the next one is due.
  *
  * <p>A small state is copied on the event loop. Copying a large one would pause the feeds for too long, so a worker
  * recomputes it from the previous checkpoint and the journal.
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-    private static final String FILE_NAME = "checkpoint";
     private static final String TEMPORARY_FILE_NAME = "checkpoint.tmp";
-    private static final int FORMAT_VERSION = 1;
     private static final int COPY_LENGTH = 64 * 1024;
 
     /** Copying the state pauses the feeds, so checkpoints are at least this many times the last pause apart. */
@@ -52,6 +52,9 @@ final class Checkpointer {
 
     private final EventLoop loop;
     private final Disk disk;
+    private final Disk pacedDisk;
+    private final CheckpointFile file;
+    private final BackgroundFailures failures;
     private final ClusterConfig cluster;
     private final NodeConfig node;
     private final MatchingEngine engine;
@@ -61,50 +64,66 @@ final class Checkpointer {
     private long lastPosition;
     private long appliedPosition;
     private long earliestSaveNs;
+    private boolean isDiscarding;
+
+    /** The second matcher, while it exists. The worker creates it. */
+    private volatile @Nullable MatchingEngine replayedEngine;
 
     Checkpointer(
             EventLoop loop,
             Disk disk,
             ClusterConfig cluster,
             NodeConfig node,
-            MatchingEngine engine,
-            ItchFeed itchFeed) {
+            CheckpointFile.Contents start,
+            ItchFeed itchFeed,
+            BackgroundFailures failures) {
         this.loop = loop;
         this.disk = disk;
         this.cluster = cluster;
         this.node = node;
-        this.engine = engine;
+        this.pacedDisk = loop.getIoScheduler().createPacedDisk(disk);
+        this.file = new CheckpointFile(cluster.day(), node.partition());
+        this.failures = failures;
+        this.engine = start.engine();
         this.itchFeed = itchFeed;
         this.worker = loop.createWorker(node.name() + "-checkpoint");
-    }
-
-    /** Restores the matcher and the ITCH feed, and returns the point of the journal from which to continue. */
-    JournalCursor restoreState() {
-        Header header = readFile(engine);
-        lastPosition = header.cursor().position();
-        if (lastPosition == 0 && disk.exists(FILE_NAME)) {
-            LOG.warn("{}: the checkpoint is damaged or outdated; replaying the whole journal", node.name());
+        this.lastPosition = start.header().cursor().position();
+        if (lastPosition == 0 && disk.exists(CheckpointFile.NAME)) {
             deleteCheckpoint();
         }
-        itchFeed.resumeAt(header.itchPosition());
-        return header.cursor();
     }
 
+    /** This blocks, so it is for a publisher that is starting or stopping, and for the worker. */
     void deleteCheckpoint() {
-        disk.delete(FILE_NAME);
+        disk.delete(CheckpointFile.NAME);
         disk.syncDirectory();
+    }
+
+    /** Deletes the checkpoint and takes no further one, so that the next start rebuilds the ITCH log. */
+    void discardCheckpoints() {
+        if (!isDiscarding) {
+            isDiscarding = true;
+            LOG.warn("{}: restart this publisher to rebuild its ITCH log", node.name());
+            runOnWorker(this::deleteCheckpoint, () -> {});
+        }
+    }
+
+    /** Call this after the worker has stopped. */
+    void close() {
+        CloseHelper.close(replayedEngine);
     }
 
     /** Starts a checkpoint if one is due. The matcher must have just applied {@code entry}. */
     void onEntryApplied(LogRecord entry) {
         appliedPosition = entry.getEndPosition();
         if (appliedPosition - lastPosition < cluster.settings().snapshotIntervalBytes()
-                || loop.getNowNs() < earliestSaveNs) {
+                || loop.getNowNs() < earliestSaveNs
+                || isDiscarding) {
             return;
         }
         lastPosition = appliedPosition;
         earliestSaveNs = Long.MAX_VALUE;
-        Header header = new Header(new JournalCursor(entry.getEpoch(), appliedPosition), itchFeed.flush());
+        Header header = new Header(new JournalCursor(entry.getEpoch(), appliedPosition), itchFeed.createCheckpoint());
         if (engine.getRestingOrderCount() <= MAX_COPIED_ORDER_COUNT) {
             saveCopy(header);
         } else {
@@ -117,28 +136,25 @@ final class Checkpointer {
         int length = copyState(header);
         long pauseNs = loop.getClock().getMonotonicNs() - startNs;
         LOG.info("{}: checkpoint of {} bytes took {} ms", node.name(), length, NANOSECONDS.toMillis(pauseNs));
-        worker.execute(() -> writeCopy(length), () -> earliestSaveNs = startNs + SPACING_FACTOR * pauseNs);
+        writeCheckpoint(output -> writeCopy(output, length), () -> earliestSaveNs = startNs + SPACING_FACTOR * pauseNs);
     }
 
     private int copyState(Header header) {
         try (DataOutputStream output = new DataOutputStream(new ExpandableDirectBufferOutputStream(state))) {
-            writeState(output, header, engine);
+            file.write(output, header, engine);
             return output.size();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot copy the state for a checkpoint", e);
         }
     }
 
-    private void writeCopy(int length) {
-        ChecksummedFiles.write(disk, TEMPORARY_FILE_NAME, output -> {
-            byte[] chunk = new byte[COPY_LENGTH];
-            for (int offset = 0; offset < length; offset += COPY_LENGTH) {
-                int chunkLength = Math.min(COPY_LENGTH, length - offset);
-                state.getBytes(offset, chunk, 0, chunkLength);
-                output.write(chunk, 0, chunkLength);
-            }
-        });
-        commitFile();
+    private void writeCopy(DataOutput output, int length) throws IOException {
+        byte[] chunk = new byte[COPY_LENGTH];
+        for (int offset = 0; offset < length; offset += COPY_LENGTH) {
+            int chunkLength = Math.min(COPY_LENGTH, length - offset);
+            state.getBytes(offset, chunk, 0, chunkLength);
+            output.write(chunk, 0, chunkLength);
+        }
     }
 
     private void scheduleReplay(Header header, int remainingSeconds) {
@@ -158,67 +174,44 @@ final class Checkpointer {
                 "{}: replaying the journal for a checkpoint at position {}",
                 node.name(),
                 header.cursor().position());
-        MatchingEngine replayed = new MatchingEngine(report -> {});
         worker.submit(
-                () -> readFile(replayed).cursor(),
+                this::loadReplayedEngine,
                 start -> new BackgroundReplay(
-                        listener -> new JournalFollower(loop, cluster, node, start, listener),
+                        listener -> new JournalFollower(
+                                loop, cluster, node, start.header().cursor(), listener),
                         worker,
-                        replayed,
+                        start.engine(),
                         header.cursor().position(),
-                        () -> worker.execute(
-                                () -> writeReplayed(header, replayed), () -> earliestSaveNs = loop.getNowNs())));
+                        () -> writeCheckpoint(
+                                output -> file.write(output, header, start.engine()), this::finishReplay)));
     }
 
-    private void writeReplayed(Header header, MatchingEngine replayed) {
-        try (replayed) {
-            ChecksummedFiles.write(disk, TEMPORARY_FILE_NAME, output -> writeState(output, header, replayed));
+    private CheckpointFile.Contents loadReplayedEngine() {
+        CheckpointFile.Contents contents = file.load(pacedDisk, 0);
+        replayedEngine = contents.engine();
+        return contents;
+    }
+
+    private void finishReplay() {
+        worker.execute(this::close, () -> earliestSaveNs = loop.getNowNs());
+    }
+
+    /** Replaces the checkpoint once the ITCH messages before it are durable. {@code onEnd} also follows a failure. */
+    private void writeCheckpoint(ChecksummedFiles.ContentWriter contents, Runnable onEnd) {
+        itchFeed.sync(() -> runOnWorker(isDiscarding ? () -> {} : () -> replaceFile(contents), onEnd));
+    }
+
+    private void replaceFile(ChecksummedFiles.ContentWriter contents) {
+        try {
+            ChecksummedFiles.write(pacedDisk, TEMPORARY_FILE_NAME, contents);
+            disk.rename(TEMPORARY_FILE_NAME, CheckpointFile.NAME);
+            disk.syncDirectory();
+        } finally {
+            disk.delete(TEMPORARY_FILE_NAME);
         }
-        commitFile();
     }
 
-    private void writeState(DataOutput output, Header header, MatchingEngine source) throws IOException {
-        output.writeInt(FORMAT_VERSION);
-        output.writeInt(cluster.tradingDay());
-        output.writeInt(node.partition());
-        output.writeLong(header.cursor().epoch());
-        output.writeLong(header.cursor().position());
-        output.writeLong(header.itchPosition().blockCount());
-        output.writeLong(header.itchPosition().nextSequence());
-        source.writeSnapshot(output);
-    }
-
-    private void commitFile() {
-        itchFeed.sync();
-        disk.rename(TEMPORARY_FILE_NAME, FILE_NAME);
-        disk.syncDirectory();
-    }
-
-    /** Returns {@link Header#START}, having restored nothing, if there is no checkpoint that applies. */
-    private Header readFile(MatchingEngine target) {
-        return disk.exists(FILE_NAME)
-                ? ChecksummedFiles.read(disk, FILE_NAME, input -> readState(input, target))
-                        .orElse(Header.START)
-                : Header.START;
-    }
-
-    private Header readState(DataInput input, MatchingEngine target) throws IOException {
-        if (input.readInt() != FORMAT_VERSION
-                || input.readInt() != cluster.tradingDay()
-                || input.readInt() != node.partition()) {
-            return Header.START;
-        }
-        JournalCursor cursor = new JournalCursor(input.readLong(), input.readLong());
-        ItchPosition itchPosition = new ItchPosition(input.readLong(), input.readLong());
-        if (!itchFeed.canResumeAt(itchPosition)) {
-            return Header.START;
-        }
-        target.readSnapshot(input);
-        return new Header(cursor, itchPosition);
-    }
-
-    /** The point of the journal, and of the ITCH feed, at which a checkpoint was taken. */
-    private record Header(JournalCursor cursor, ItchPosition itchPosition) {
-        static final Header START = new Header(JournalCursor.START, ItchPosition.START);
+    private void runOnWorker(Runnable task, Runnable onEnd) {
+        failures.execute(BackgroundFailures.Job.CHECKPOINT, worker, task, onEnd, onEnd);
     }
 }

@@ -81,6 +81,7 @@ final class JournalFollower {
     private long lastProgressNs;
     private long confirmedUntilNs;
     private boolean current;
+    private boolean readEnabled = true;
 
     JournalFollower(EventLoop loop, ClusterConfig cluster, NodeConfig node, JournalCursor start, Listener listener) {
         this.loop = loop;
@@ -106,8 +107,13 @@ final class JournalFollower {
         return current;
     }
 
-    /** Pauses or resumes reading from the present source. Entries that were already read are still delivered. */
+    /**
+     * Pauses or resumes reading. Entries that were already read are still delivered. A paused follower keeps its
+     * source, whose silence then means nothing.
+     */
     void setReadEnabled(boolean enabled) {
+        readEnabled = enabled;
+        lastProgressNs = loop.getNowNs();
         if (source != null) {
             source.connector.getConnection().setReadEnabled(enabled);
         }
@@ -121,6 +127,13 @@ final class JournalFollower {
 
     private void checkSource() {
         history.addSample(loop.getNowNs(), getHighestSavedPosition());
+        if (readEnabled) {
+            selectSource();
+        }
+        updateCurrent();
+    }
+
+    private void selectSource() {
         if (source != null && position >= source.savedPosition) {
             lastProgressNs = loop.getNowNs();
         } else if (source != null && loop.getNowNs() - lastProgressNs > PROGRESS_TIMEOUT_NS) {
@@ -132,7 +145,6 @@ final class JournalFollower {
             dropSource();
             subscribeTo(preferred);
         }
-        updateCurrent();
     }
 
     private long getHighestSavedPosition() {

@@ -12,6 +12,7 @@ import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
@@ -27,7 +28,7 @@ import java.util.List;
 public final class PublisherNode implements ManagedNode {
     private final EventLoop loop;
     private final MarketMetrics marketMetrics = new MarketMetrics();
-    private final MatchingEngine engine = new MatchingEngine(report -> {});
+    private final MatchingEngine engine;
     private final PublisherBooks books;
     private final ReadinessMonitor readinessMonitor;
     private final ItchFeed itchFeed;
@@ -35,6 +36,7 @@ public final class PublisherNode implements ManagedNode {
     private final BinaryFeedServer feedServer;
     private final JournalFollower follower;
     private final ClientDrain drain;
+    private final BackgroundFailures failures;
     private int recoveryNumber;
 
     public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
@@ -42,14 +44,18 @@ public final class PublisherNode implements ManagedNode {
         List<Listing> listings = cluster.listings().stream()
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
+        failures = new BackgroundFailures(loop);
+        CheckpointFile.Contents checkpoint = new CheckpointFile(cluster.day(), node.partition())
+                .load(disk, cluster.settings().reservedOrders());
+        JournalCursor start = checkpoint.header().cursor();
+        engine = checkpoint.engine();
         books = new PublisherBooks(loop, engine, listings, cluster.settings().feedIntervalMs());
-        engine.reserveCapacity(cluster.settings().reservedOrders());
-        itchFeed = new ItchFeed(loop, disk, cluster, node, engine);
-        checkpointer = new Checkpointer(loop, disk, cluster, node, engine, itchFeed);
+        itchFeed = new ItchFeed(
+                loop, disk, cluster, node, engine, checkpoint.header().itch(), new ItchStorageListener());
+        checkpointer = new Checkpointer(loop, disk, cluster, node, checkpoint, itchFeed, failures);
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
         readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         drain = new ClientDrain(loop);
-        JournalCursor start = checkpointer.restoreState();
         recoveryNumber = Recoveries.getRecoveryNumber(start.epoch());
         itchFeed.startSession(recoveryNumber);
         follower = new JournalFollower(loop, cluster, node, start, new JournalListener());
@@ -63,6 +69,7 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         books.getConflator().collectMetrics(sink);
+        failures.collectMetrics(sink);
         marketMetrics.collectMetrics(sink, engine, loop.getNowNs());
     }
 
@@ -97,6 +104,7 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public void close() {
         engine.close();
+        checkpointer.close();
         itchFeed.close();
     }
 
@@ -104,6 +112,19 @@ public final class PublisherNode implements ManagedNode {
         feedServer.setReadiness(readiness);
         if (readiness == Readiness.LOCAL_OUTAGE) {
             itchFeed.disconnectReaders();
+        }
+    }
+
+    private final class ItchStorageListener implements ItchFeed.StorageListener {
+        @Override
+        public void onBacklogChange(boolean backlogged) {
+            follower.setReadEnabled(!backlogged);
+        }
+
+        @Override
+        public void onReadFailure(RuntimeException failure) {
+            failures.recordFailure(BackgroundFailures.Job.READ, failure);
+            checkpointer.discardCheckpoints();
         }
     }
 

@@ -8,9 +8,8 @@ import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.ByteConnection;
-import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.RestartRequiredException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ class ItchFeedTest {
 
     @Test
     void shouldEncodeAnOrderAndItsExecution() {
-        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        SoupReader reader = logIn(PUBLISHER, Service.ITCH, 0);
         feed.runFor(10);
 
         feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 300, 100_000);
@@ -57,7 +56,7 @@ class ItchFeedTest {
 
     @Test
     void shouldReplayTheSameBytesFromAnySequenceOnARestartedStandby() {
-        Reader live = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader live = logIn(PUBLISHER, Service.ITCH, 1);
         feed.tradeFor(3_000);
         feed.getProcess(STANDBY).getHost().losePower();
         feed.startNode(STANDBY);
@@ -66,7 +65,7 @@ class ItchFeedTest {
         List<String> expected = live.getMessages();
 
         for (int sequence : List.of(1, 2, 777, 2_500, expected.size(), expected.size() + 1)) {
-            Reader replay = logIn(STANDBY, Service.ITCH, sequence);
+            SoupReader replay = logIn(STANDBY, Service.ITCH, sequence);
             feed.runFor(100);
 
             assertThat(replay.packets.get(0)).isEqualTo("A270108P000%20d", sequence);
@@ -89,7 +88,7 @@ class ItchFeedTest {
 
         feed.startNode(PUBLISHER);
         feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
-        Reader reader = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader reader = logIn(PUBLISHER, Service.ITCH, 1);
         feed.runFor(10);
         assertThat(reader.packets.get(0)).startsWith("A270108Q000");
     }
@@ -97,8 +96,8 @@ class ItchFeedTest {
     @Test
     void shouldServeAStalledReaderLaterWithoutDelayingAnother() {
         feed.simulation.getNetwork().setSocketBufferBytes(4_000);
-        Reader stalled = logIn(PUBLISHER, Service.ITCH, 1);
-        Reader healthy = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader stalled = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader healthy = logIn(PUBLISHER, Service.ITCH, 1);
         feed.runFor(10);
 
         stalled.process.pause();
@@ -112,11 +111,11 @@ class ItchFeedTest {
 
     @Test
     void shouldEndASnapshotWithTheNextSequenceNumber() {
-        Reader live = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader live = logIn(PUBLISHER, Service.ITCH, 1);
         feed.tradeFor(500);
         feed.runFor(10);
 
-        Reader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        SoupReader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
         feed.runFor(100);
 
         assertThat(snapshot.getMessages())
@@ -126,25 +125,30 @@ class ItchFeedTest {
 
     @Test
     void shouldBuildALargeSnapshotWhileOrdersChange() {
-        for (int index = 0; index < 15_000; index++) {
+        for (int index = 0; index < 70_000; index++) {
             feed.partition.enterOrder(
                     TestClusters.SYMBOLS.get(index % TestClusters.SYMBOLS.size()), Side.BUY, 500, 100_000);
         }
-        feed.runFor(1_000);
-        Reader live = logIn(PUBLISHER, Service.ITCH, 1);
+        feed.runFor(3_600);
+        SoupReader live = logIn(PUBLISHER, Service.ITCH, 1);
         feed.runFor(500);
         int loginSequence = live.getMessages().size() + 1;
 
-        Reader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        SoupReader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        // One iteration per millisecond, so that many orders change between the steps of the scan.
+        SimulatedProcess publisher = feed.getProcess(PUBLISHER);
+        publisher.setIterationListener(publisher::pause);
         for (int elapsedMs = 0; elapsedMs < 100; elapsedMs++) {
+            publisher.resume();
             IntStream.range(0, MockPartition.ENTRIES_PER_MS).forEach(index -> feed.partition.appendRandomOrder());
             feed.runFor(1);
         }
+        publisher.setIterationListener(() -> {});
+        publisher.resume();
         feed.runFor(500);
 
         List<String> messages = snapshot.getMessages();
-        int nextSequence =
-                Integer.parseInt(messages.get(messages.size() - 1).substring(1).strip());
+        int nextSequence = snapshot.getSnapshotEnd();
         assertThat(nextSequence).isGreaterThan(loginSequence + 200);
         assertThat(rebuildOrders(messages))
                 .isEqualTo(rebuildOrders(live.getMessages().subList(0, nextSequence - 1)));
@@ -152,26 +156,23 @@ class ItchFeedTest {
 
     @Test
     void shouldShowHaltsAndTheCloseLiveAndInASnapshot() {
-        Reader live = logIn(PUBLISHER, Service.ITCH, 0);
+        SoupReader live = logIn(PUBLISHER, Service.ITCH, 0);
         feed.runFor(10);
 
         feed.partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, true));
         feed.partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, false));
         feed.partition.appendControlInput(ControlInputs.encodeMarketHours(false));
         feed.runFor(10);
-        Reader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
+        SoupReader snapshot = logIn(PUBLISHER, Service.GLIMPSE, 1);
         feed.runFor(100);
 
-        assertThat(live.getMessagesWithoutHeaders())
-                .startsWith("H:ACME    H     ", "H:ACME    T     ")
-                .endsWith("S:M")
-                .hasSize(3 + TestClusters.SYMBOLS.size());
-        assertThat(snapshot.getMessagesWithoutHeaders()).containsSubsequence("S:Q", "S:M", "H:ACME    H     ");
+        assertThat(live.getMessagesWithoutHeaders()).containsExactly("H:ACME    H     ", "H:ACME    T     ", "S:M");
+        assertThat(snapshot.getMessagesWithoutHeaders()).containsSubsequence("S:Q", "S:M", "H:ACME    T     ");
     }
 
     @Test
     void shouldDisconnectReadersOnlyIfAnotherPublisherIsCurrent() {
-        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        SoupReader reader = logIn(PUBLISHER, Service.ITCH, 0);
         feed.runFor(10);
 
         cutOffFromReplicas(PUBLISHER);
@@ -187,7 +188,7 @@ class ItchFeedTest {
 
     @Test
     void shouldDisconnectAReaderWhoseAccountIsRemoved() {
-        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        SoupReader reader = logIn(PUBLISHER, Service.ITCH, 0);
         feed.runFor(10);
 
         feed.removeAllAccounts();
@@ -207,8 +208,11 @@ class ItchFeedTest {
         "itch-1,Password,'',1000000,JS"
     })
     void shouldAnswerALogin(String username, String password, String session, String sequence, String expected) {
-        Reader reader = new Reader(
-                PUBLISHER, Service.ITCH, "L%-6s%-10s%-10s%-20s15000".formatted(username, password, session, sequence));
+        SoupReader reader = new SoupReader(
+                feed,
+                PUBLISHER,
+                Service.ITCH,
+                "L%-6s%-10s%-10s%-20s15000".formatted(username, password, session, sequence));
 
         feed.runFor(3_000);
 
@@ -219,7 +223,7 @@ class ItchFeedTest {
     @ParameterizedTest
     @CsvSource({"Lshort,+truncated login", "Uorder,+unexpected packet type 85", "'',+packet has 2 bytes"})
     void shouldExplainAMalformedPacketAndClose(String packet, String expected) {
-        Reader reader = new Reader(PUBLISHER, Service.ITCH, packet);
+        SoupReader reader = new SoupReader(feed, PUBLISHER, Service.ITCH, packet);
 
         feed.waitUntil(reader.connection::isClosed);
 
@@ -228,7 +232,7 @@ class ItchFeedTest {
 
     @Test
     void shouldSendHeartbeatsAndDropAReaderThatSendsNone() {
-        Reader reader = logIn(PUBLISHER, Service.ITCH, 0);
+        SoupReader reader = logIn(PUBLISHER, Service.ITCH, 0);
 
         feed.runFor(16_000);
 
@@ -243,10 +247,22 @@ class ItchFeedTest {
         feed.getDisk(PUBLISHER).flipBit("itch.log", 500, 0);
         feed.startNode(PUBLISHER);
 
-        Reader reader = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader reader = logIn(PUBLISHER, Service.ITCH, 1);
         feed.waitUntil(reader.connection::isClosed);
 
-        assertThat(reader.packets).containsExactly("+this publisher cannot read its stored messages");
+        assertThat(reader.getMessages()).isEmpty();
+        assertThat(reader.packets).last().isEqualTo("+this publisher cannot read its stored messages");
+        assertThat(RecordedMetrics.collectFrom(feed.getNode(PUBLISHER)))
+                .containsEntry("background_failures task read", 1.0);
+
+        feed.tradeFor(3_000);
+        feed.getProcess(PUBLISHER).crash();
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+        SoupReader afterRestart = logIn(PUBLISHER, Service.ITCH, 1);
+        SoupReader standby = logIn(STANDBY, Service.ITCH, 1);
+        feed.runFor(1_000);
+        assertThat(afterRestart.getMessages()).isEqualTo(standby.getMessages());
     }
 
     private void cutOffFromReplicas(String publisher) {
@@ -295,47 +311,7 @@ class ItchFeedTest {
         }
     }
 
-    private Reader logIn(String publisher, Service service, long sequence) {
-        return new Reader(publisher, service, "Litch-1Password  %10s%20d".formatted("", sequence));
-    }
-
-    /** Sends one packet and collects the packets that it receives, with one character per byte. */
-    private final class Reader implements ByteConnection.Handler {
-        final SimulatedProcess process = feed.simulation.startProcess("reader");
-        final List<String> packets = new ArrayList<>();
-        final ByteConnection connection;
-
-        Reader(String publisher, Service service, String packet) {
-            Endpoint endpoint = feed.getConfig(publisher).getEndpoint(service);
-            connection = new ByteConnection(process.getLoop().getNetwork().connect(endpoint), this);
-            connection.appendBytes(ISO_8859_1.encode("\0" + (char) packet.length() + packet));
-            process.execute(connection::flush);
-        }
-
-        List<String> getMessages() {
-            return packets.stream()
-                    .filter(packet -> packet.startsWith("S"))
-                    .map(packet -> packet.substring(1))
-                    .toList();
-        }
-
-        List<String> getMessagesWithoutHeaders() {
-            return getMessages().stream()
-                    .map(message -> message.charAt(0) + ":" + message.substring(11))
-                    .toList();
-        }
-
-        @Override
-        public void onInput(ByteBuffer input) {
-            while (input.remaining() > Short.BYTES
-                    && input.remaining() >= Short.BYTES + input.getShort(input.position())) {
-                byte[] packet = new byte[input.getShort()];
-                input.get(packet);
-                packets.add(new String(packet, ISO_8859_1));
-            }
-        }
-
-        @Override
-        public void onClose() {}
+    private SoupReader logIn(String publisher, Service service, long sequence) {
+        return SoupReader.logIn(feed, publisher, service, sequence);
     }
 }

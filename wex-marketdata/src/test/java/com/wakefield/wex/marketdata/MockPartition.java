@@ -2,19 +2,23 @@ package com.wakefield.wex.marketdata;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.TradingStatus;
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.UtcOffsets;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -32,6 +36,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,7 +59,6 @@ final class MockPartition {
     static final int ENTRIES_PER_MS = 20;
 
     private static final int SESSION = 1;
-    private static final long START_TIME_NS = 1_799_418_600_000_000_000L;
 
     private final ReferenceExchange reference = new ReferenceExchange(report -> {});
     private final NavigableMap<Long, UnsafeBuffer> entries = new TreeMap<>();
@@ -63,18 +67,30 @@ final class MockPartition {
     private final List<Long> orderSymbols = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long endPosition;
+    private long timeNs = 1_799_418_600_000_000_000L;
 
     private record BookKey(long symbol, long sequence, int depth) {}
 
+    /** Starts a day whose market is open. */
     MockPartition(List<Listing> listings) {
+        this(listings, ProtocolVersion.CURRENT);
+        appendEntry(ControlInputs.encodeMarketHours(true), ProtocolVersion.CURRENT);
+    }
+
+    /** Starts a day up to its listings, with a first entry of {@code version}. */
+    MockPartition(List<Listing> listings, int version) {
         symbols = listings.stream()
                 .map(listing -> Symbols.encode(listing.symbol()))
                 .toList();
-        appendInput(
-                new StartDayInputEncoder(),
-                input -> input.tradingDay(TRADING_DAY)
-                        .maxOpenOrdersPerSession(1_000_000)
-                        .rulesVersion(MarketRules.VERSION));
+        appendEntry(
+                Frame.encodeForVersion(new StartDayInputEncoder(), version, input -> {
+                    input.tradingDay(TRADING_DAY)
+                            .maxOpenOrdersPerSession(1_000_000)
+                            .rulesVersion(MarketRules.VERSION);
+                    UtcOffsets.forZone(ClusterSettings.DEFAULTS.timeZone(), timeNs)
+                            .encode(input);
+                }),
+                version);
         appendInput(new LoginInputEncoder(), input -> input.session(SESSION).loginNumber(1));
         for (long symbol : symbols) {
             appendInput(
@@ -97,7 +113,7 @@ final class MockPartition {
      * Appends one of {@link ControlInputs}, and records the books of the original symbols and of {@code newSymbols}.
      */
     void appendControlInput(DirectBuffer input, Long... newSymbols) {
-        appendEntry(input);
+        appendEntry(input, ProtocolVersion.CURRENT);
         Stream.concat(symbols.stream(), Stream.of(newSymbols)).forEach(this::recordTrueBook);
     }
 
@@ -142,6 +158,11 @@ final class MockPartition {
         return reference.findBook(symbol).getSymbolSequence();
     }
 
+    /** Sets the time of the following entries. */
+    void setTime(Instant time) {
+        timeNs = SECONDS.toNanos(time.getEpochSecond());
+    }
+
     long getEndPosition() {
         return endPosition;
     }
@@ -162,16 +183,16 @@ final class MockPartition {
     private <T extends MessageEncoderFlyweight> void appendInput(T encoder, Consumer<T> fields) {
         DirectBuffer input = Frame.allocate(encoder);
         fields.accept(encoder);
-        appendEntry(input);
+        appendEntry(input, ProtocolVersion.CURRENT);
     }
 
-    private void appendEntry(DirectBuffer input) {
+    private void appendEntry(DirectBuffer input, int version) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + input.capacity()]);
         entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity(), LITTLE_ENDIAN);
-        entry.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
+        entry.putByte(LogRecord.VERSION_OFFSET, (byte) version);
         entry.putLong(LogRecord.POSITION_OFFSET, endPosition, LITTLE_ENDIAN);
         entry.putLong(LogRecord.EPOCH_OFFSET, 1, LITTLE_ENDIAN);
-        entry.putLong(LogRecord.TIMESTAMP_OFFSET, START_TIME_NS + endPosition, LITTLE_ENDIAN);
+        entry.putLong(LogRecord.TIMESTAMP_OFFSET, timeNs + endPosition, LITTLE_ENDIAN);
         entry.putBytes(LogRecord.HEADER_LENGTH, input, 0, input.capacity());
         new LogRecord().wrap(entry, 0).forEachInput(new Frame(), reference);
         entries.put(endPosition, entry);

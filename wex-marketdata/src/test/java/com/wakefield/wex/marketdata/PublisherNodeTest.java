@@ -2,10 +2,15 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.DiskFile;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -113,6 +118,45 @@ class PublisherNodeTest {
         }
 
         assertThat(restartAlone()).isZero();
+    }
+
+    @Test
+    void shouldReplayTheWholeJournalIfTheCheckpointIsOfAnotherCluster() {
+        feed.tradeFor(3_000);
+        feed.getProcess(PUBLISHER).crash();
+        ClusterDay day = feed.cluster.day();
+        CheckpointFile.Contents contents = new CheckpointFile(day, 0).load(feed.getDisk(PUBLISHER), 0);
+        CheckpointFile foreign =
+                new CheckpointFile(new ClusterDay(day.clusterId() + 1, day.dayCounter(), day.tradingDay()), 0);
+        try (MatchingEngine engine = contents.engine()) {
+            assertThat(contents.header().cursor().position()).isPositive();
+            ChecksummedFiles.write(
+                    feed.getDisk(PUBLISHER),
+                    CheckpointFile.NAME,
+                    output -> foreign.write(output, contents.header(), engine));
+        }
+
+        assertThat(restartAlone()).isZero();
+    }
+
+    @Test
+    void shouldKeepPublishingWhenACheckpointDoesNotFitOnTheDisk() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+        SimulatedDisk disk = feed.getDisk(PUBLISHER);
+        disk.setCapacityBytes(64 * 1024 + 100);
+
+        for (int index = 0; feed.partition.getEndPosition() < TestClusters.CHECKPOINT_INTERVAL_BYTES; index++) {
+            enterRestingOrder(index);
+        }
+        feed.runFor(200);
+
+        assertThat(RecordedMetrics.collectFrom(feed.getNode(PUBLISHER)))
+                .containsEntry("background_failures task checkpoint", 1.0);
+        assertThat(disk.listFiles()).containsExactly("itch.log");
+        assertThat(subscriber.isCurrent()).isTrue();
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        feed.tradeFor(1_000);
+        assertThat(disk.listFiles()).contains("checkpoint");
     }
 
     /** Restarts the publisher with one replica and no standby, verifies its books, and returns its start position. */

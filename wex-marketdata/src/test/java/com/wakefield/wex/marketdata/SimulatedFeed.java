@@ -22,13 +22,18 @@ import java.util.function.BooleanSupplier;
 final class SimulatedFeed implements AutoCloseable {
     final Simulation simulation;
     final ClusterConfig cluster;
-    final MockPartition partition = new MockPartition(TestClusters.LISTINGS);
+    final MockPartition partition;
 
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<String, ManagedNode> nodes = new LinkedHashMap<>();
     private final Map<String, MockPartition.MockReplica> replicas = new LinkedHashMap<>();
 
     SimulatedFeed(long seed, Integer... relaysPerTier) {
+        this(seed, new MockPartition(TestClusters.LISTINGS), relaysPerTier);
+    }
+
+    SimulatedFeed(long seed, MockPartition partition, Integer... relaysPerTier) {
+        this.partition = partition;
         simulation = new Simulation(seed);
         cluster = TestClusters.createCluster(List.of(relaysPerTier));
         cluster.nodes().forEach(node -> startNode(node.name()));

@@ -42,7 +42,8 @@ final class TestClusters {
         }
         List<Account> accounts = List.of(
                 new Account(2, "member-1", AccessProtocol.FEED, FEED_CREDENTIALS),
-                new Account(3, "member-1", AccessProtocol.ITCH, ITCH_CREDENTIALS));
+                new Account(3, "member-1", AccessProtocol.ITCH, ITCH_CREDENTIALS),
+                new Account(4, "member-2", AccessProtocol.ITCH, new Credentials("itch-2", "Password")));
         ClusterSettings settings = SettingsTable.replaceValue(
                 ClusterSettings.DEFAULTS, "snapshot_interval_bytes", Integer.toString(CHECKPOINT_INTERVAL_BYTES));
         settings = SettingsTable.replaceValue(settings, "reserved_orders", "0");

@@ -9,10 +9,12 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.UtcOffsets;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.Clock;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -31,6 +33,7 @@ final class Sequencer {
     /** Bounds how long mass cancels can delay other inputs in each replication round trip. */
     private static final int MASS_CANCEL_STEPS_PER_ENTRY = 2;
 
+    private final Clock clock;
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
     private final int partition;
@@ -52,7 +55,8 @@ final class Sequencer {
         }
     }
 
-    Sequencer(Replica<PartitionState> replica, ClusterConfig config, int partition) {
+    Sequencer(Clock clock, Replica<PartitionState> replica, ClusterConfig config, int partition) {
+        this.clock = clock;
         this.replica = replica;
         this.config = config;
         this.partition = partition;
@@ -71,6 +75,8 @@ final class Sequencer {
                     .maxOpenOrdersPerSession(config.settings().maxOpenOrdersPerSession())
                     .rulesVersion(MarketRules.VERSION)
                     .partition(partition);
+            UtcOffsets.forZone(config.settings().timeZone(), clock.getWallClockNs())
+                    .encode(startDay);
             appendOwnInput(input);
         }
         ClusterSettings settings = config.settings();

@@ -1,144 +1,135 @@
 package com.wakefield.wex.marketdata.itch;
 
-import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.transport.OutputBuffer;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.protocol.codec.Side;
 import java.nio.ByteBuffer;
-import org.agrona.BitUtil;
-import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.Hashing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One GLIMPSE snapshot: the Add Order packets of the resting orders, which ITCH messages update while it is built. They
- * are in native memory, because millions of objects would make the garbage collector pause the feeds. Each packet is
- * preceded by the offset of the previous one in its hash bucket, and a removed order's quantity is 0.
+ * One GLIMPSE snapshot, as {@link OrderRun}s that record a scan of the resting orders and every change during it. Each
+ * run is sorted by order ID, and a cursor merges them and applies each order's changes. It therefore sends the orders
+ * as they were at the end of the scan, and in time priority, because IDs increase.
  */
 final class GlimpseSnapshot {
-    // Offsets in a sequenced packet.
-    private static final int TYPE_OFFSET = 3;
-    private static final int LOCATE_OFFSET = 4;
-    private static final int ORDER_ID_OFFSET = 14;
-    private static final int ADD_QUANTITY_OFFSET = 23;
-    private static final int ADD_PRICE_OFFSET = 35;
-    private static final int REMOVED_QUANTITY_OFFSET = 22;
-    private static final int REPLACE_ORDER_ID_OFFSET = 22;
-    private static final int REPLACE_QUANTITY_OFFSET = 30;
-    private static final int REPLACE_PRICE_OFFSET = 34;
+    /** Bounds the work of one read. */
+    private static final int RECORDS_PER_READ = 1_500;
 
-    private static final int PACKET_LENGTH = SoupPackets.HEADER_LENGTH + ItchEncoder.ADD_LENGTH;
-    private static final int LINK_LENGTH = Integer.BYTES;
-    private static final int MIN_BUCKET_COUNT = 1 << 12;
-    private static final int READ_LENGTH = 64 * 1024;
+    private static final int ADD_PACKET_LENGTH = SoupPackets.HEADER_LENGTH + ItchEncoder.ADD_LENGTH;
 
-    private final OutputBuffer records = new OutputBuffer();
-    private final MutableDirectBuffer orders = records.getBuffer();
-    private final int bucketCount;
-    private int[] bucketOffsets = new int[0];
-    private @Nullable ByteBuffer referenceData;
-    private long nextSequence;
+    private final List<OrderBook> books;
+    private final List<OrderRun> runs = new ArrayList<>();
+    private @Nullable Summary summary;
+    private int cursorCount;
+    private boolean isFreed;
 
-    /** The open cursors, and one more until the snapshot is finished. */
-    private int userCount = 1;
+    /**
+     * The state of the feed at the end of the scan.
+     *
+     * @param referencePackets precede the orders
+     */
+    record Summary(ByteBuffer referencePackets, long nextSequence, long timeOfDayNs) {}
 
-    GlimpseSnapshot(int expectedOrderCount) {
-        bucketCount = BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_BUCKET_COUNT, expectedOrderCount));
+    /** {@code books} is a live view of the matcher's books. */
+    GlimpseSnapshot(List<OrderBook> books) {
+        this.books = books;
     }
 
-    /** Applies the order messages whose stock locate is at most {@code maxLocate}. A worker may call this. */
-    void applyMessages(ByteBuffer packets, int maxLocate) {
-        if (bucketOffsets.length == 0) {
-            bucketOffsets = new int[bucketCount];
-        }
-        for (int offset = 0; offset < packets.limit(); offset += SoupPackets.getPacketLength(packets, offset)) {
-            if (packets.getChar(offset + LOCATE_OFFSET) <= maxLocate) {
-                applyMessage(packets, offset);
-            }
-        }
+    void recordOrder(int listingIndex, long orderId, Side side, int price, int quantity) {
+        getOpenRun().appendOrder(listingIndex, orderId, side, price, quantity);
     }
 
-    /** Releases the snapshot to its cursors. {@code referencePackets} are copied, and precede the orders. */
-    void finish(ByteBuffer referencePackets, long nextSequence) {
-        this.referenceData = ByteBuffer.allocate(referencePackets.remaining())
-                .put(referencePackets)
-                .flip();
-        this.nextSequence = nextSequence;
-        release();
+    /** Has no effect on an order that the scan has yet to reach. */
+    void recordRemoval(long orderId, int removedQuantity) {
+        getOpenRun().appendRemoval(orderId, removedQuantity);
     }
 
+    /** Call this on a worker, after the last record. */
+    void sortRuns() {
+        runs.forEach(OrderRun::sortByOrderId);
+    }
+
+    /** Releases the sorted runs to the cursors. */
+    void complete(Summary newSummary) {
+        summary = newSummary;
+        freeIfUnused();
+    }
+
+    boolean isComplete() {
+        return summary != null;
+    }
+
+    boolean isFreed() {
+        return isFreed;
+    }
+
+    /** Frees the memory of a complete snapshot. The cursors that have not read all of it then fail. */
+    void free() {
+        isFreed = true;
+        runs.forEach(OrderRun::free);
+        runs.clear();
+    }
+
+    /** Returns a cursor that has no bytes until the snapshot is complete. */
     PacketCursor openCursor() {
-        userCount++;
+        cursorCount++;
         return new Cursor();
     }
 
-    private void release() {
-        if (--userCount == 0) {
-            records.release();
+    private void freeIfUnused() {
+        if (isComplete() && cursorCount == 0) {
+            free();
         }
     }
 
-    private void applyMessage(ByteBuffer packets, int offset) {
-        switch (packets.get(offset + TYPE_OFFSET)) {
-            case 'A' -> {
-                int order = allocateOrder(packets.getLong(offset + ORDER_ID_OFFSET));
-                orders.putBytes(order, packets, offset, PACKET_LENGTH);
-            }
-            case 'E', 'X' -> {
-                int order = findOrder(packets, offset);
-                setQuantity(order, getQuantity(order) - packets.getInt(offset + REMOVED_QUANTITY_OFFSET));
-            }
-            case 'D' -> setQuantity(findOrder(packets, offset), 0);
-            case 'U' -> replaceOrder(packets, offset);
-            default -> {}
+    private OrderRun getOpenRun() {
+        if (runs.isEmpty() || runs.get(runs.size() - 1).isFull()) {
+            runs.add(new OrderRun());
         }
+        return runs.get(runs.size() - 1);
     }
 
-    private void replaceOrder(ByteBuffer packets, int offset) {
-        long orderId = packets.getLong(offset + REPLACE_ORDER_ID_OFFSET);
-        int previousOrder = findOrder(packets, offset);
-        int order = allocateOrder(orderId);
-        orders.putBytes(order, orders, previousOrder, PACKET_LENGTH);
-        orders.putLong(order + ORDER_ID_OFFSET, orderId, BIG_ENDIAN);
-        orders.putInt(order + ADD_PRICE_OFFSET, packets.getInt(offset + REPLACE_PRICE_OFFSET), BIG_ENDIAN);
-        setQuantity(order, packets.getInt(offset + REPLACE_QUANTITY_OFFSET));
-        setQuantity(previousOrder, 0);
-    }
+    /** The next record of a run. Records of one order compare in the sequence in which they were recorded. */
+    private static final class RunHead implements Comparable<RunHead> {
+        private final OrderRun run;
+        private final int runIndex;
+        private int recordIndex;
+        private long orderId;
 
-    /** Returns the offset for a new packet. */
-    private int allocateOrder(long orderId) {
-        int bucket = Hashing.hash(orderId, bucketCount - 1);
-        int linkOffset = records.claim(LINK_LENGTH + PACKET_LENGTH);
-        orders.putInt(linkOffset, bucketOffsets[bucket]);
-        bucketOffsets[bucket] = linkOffset + LINK_LENGTH;
-        return bucketOffsets[bucket];
-    }
-
-    /** Returns the offset of the packet of the order that the message at {@code offset} refers to. */
-    private int findOrder(ByteBuffer packets, int offset) {
-        long orderId = packets.getLong(offset + ORDER_ID_OFFSET);
-        for (int order = bucketOffsets[Hashing.hash(orderId, bucketCount - 1)];
-                order != 0;
-                order = orders.getInt(order - LINK_LENGTH)) {
-            if (orders.getLong(order + ORDER_ID_OFFSET, BIG_ENDIAN) == orderId) {
-                return order;
-            }
+        RunHead(OrderRun run, int runIndex) {
+            this.run = run;
+            this.runIndex = runIndex;
+            this.orderId = run.getOrderId(0);
         }
-        throw new IllegalStateException("an ITCH message refers to order " + orderId + ", which is not resting");
-    }
 
-    private int getQuantity(int order) {
-        return orders.getInt(order + ADD_QUANTITY_OFFSET, BIG_ENDIAN);
-    }
+        /** Returns false at the end of the run. */
+        boolean tryAdvance() {
+            boolean hasRecord = ++recordIndex < run.getCount();
+            orderId = hasRecord ? run.getOrderId(recordIndex) : 0;
+            return hasRecord;
+        }
 
-    private void setQuantity(int order, int quantity) {
-        orders.putInt(order + ADD_QUANTITY_OFFSET, quantity, BIG_ENDIAN);
+        @Override
+        public int compareTo(RunHead other) {
+            return orderId != other.orderId ? Long.compare(orderId, other.orderId) : runIndex - other.runIndex;
+        }
     }
 
     private final class Cursor implements PacketCursor {
-        private final ByteBuffer chunk = ByteBuffer.allocate(READ_LENGTH);
-        private int nextOrder = LINK_LENGTH;
+        private final ByteBuffer chunk = ByteBuffer.allocate((RECORDS_PER_READ + 1) * ADD_PACKET_LENGTH);
+        private final ItchEncoder encoder = new ItchEncoder(books, length -> chunk);
+        private final PriorityQueue<RunHead> heads = new PriorityQueue<>();
         private boolean started;
         private boolean ended;
+
+        // The latest record that states the order being merged, and its quantity after the removals since.
+        private @Nullable OrderRun orderRun;
+        private int orderIndex;
+        private int quantity;
 
         @Override
         public long getFirstSequence() {
@@ -147,29 +138,63 @@ final class GlimpseSnapshot {
 
         @Override
         public ByteBuffer readBytes() {
-            if (referenceData == null || ended) {
+            if (summary == null || ended) {
                 return chunk.limit(0);
+            }
+            if (isFreed) {
+                throw new UnavailableException("the snapshot has expired, because it was read too slowly");
             }
             if (!started) {
                 started = true;
-                return referenceData.duplicate();
-            }
-            for (chunk.clear();
-                    chunk.remaining() >= PACKET_LENGTH && !ended;
-                    nextOrder += LINK_LENGTH + PACKET_LENGTH) {
-                if (nextOrder > records.getPendingBytes()) {
-                    ItchEncoder.writeEndOfSnapshot(length -> chunk, nextSequence);
-                    ended = true;
-                } else if (getQuantity(nextOrder) > 0) {
-                    orders.getBytes(nextOrder, chunk, PACKET_LENGTH);
+                encoder.setTimeOfDayNs(summary.timeOfDayNs());
+                for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+                    heads.add(new RunHead(runs.get(runIndex), runIndex));
                 }
+                return summary.referencePackets().duplicate();
+            }
+            chunk.clear();
+            for (int count = 0; count < RECORDS_PER_READ && !heads.isEmpty(); count++) {
+                mergeNextRecord();
+            }
+            if (heads.isEmpty()) {
+                encoder.writeEndOfSnapshot(summary.nextSequence());
+                close();
             }
             return chunk.flip();
         }
 
         @Override
+        public boolean hasBacklog() {
+            return isComplete() && !ended;
+        }
+
+        @Override
         public void close() {
-            release();
+            if (!ended) {
+                ended = true;
+                cursorCount--;
+                freeIfUnused();
+            }
+        }
+
+        private void mergeNextRecord() {
+            RunHead head = heads.remove();
+            long orderId = head.orderId;
+            int change = head.run.getQuantity(head.recordIndex);
+            if (change > 0) {
+                orderRun = head.run;
+                orderIndex = head.recordIndex;
+                quantity = change;
+            } else {
+                quantity = Math.max(0, quantity + change);
+            }
+            if (head.tryAdvance()) {
+                heads.add(head);
+            }
+            if (quantity > 0 && (heads.isEmpty() || heads.element().orderId != orderId)) {
+                requireNonNull(orderRun).writeOrder(orderIndex, quantity, encoder);
+                quantity = 0;
+            }
         }
     }
 }

@@ -1,122 +1,109 @@
 package com.wakefield.wex.marketdata.itch;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.matching.OrderBook;
-import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds GLIMPSE 5.0 snapshots without pausing the feeds. The event loop copies a few books at a time, and a worker
- * keeps the copied books current by applying the ITCH messages in between, so that all end at one sequence number.
+ * Builds GLIMPSE 5.0 snapshots without pausing the feeds, and bounds their memory. The event loop scans a few thousand
+ * orders per iteration, and a worker sorts them.
  */
 final class GlimpseSnapshots {
-    /** A step ends with the book that reaches this count. Copying an order takes a dependent cache miss. */
-    private static final int ORDERS_PER_STEP = 1_500;
+    /** A reader has at least this long for its snapshot, and a shared snapshot is at most this old. */
+    static final long MIN_LIFETIME_NS = SECONDS.toNanos(60);
 
-    private static final long STEP_INTERVAL_NS = MILLISECONDS.toNanos(2);
+    private static final int MAX_SNAPSHOT_COUNT = 2;
+    private static final int ORDERS_PER_STEP = 4_096;
 
-    private final Clock clock;
+    private final EventLoop loop;
     private final MatchingEngine engine;
     private final ItchLog log;
+    private final DayAnnouncer announcer;
     private final Worker worker;
     private final Timer stepTimer;
-    private final ItchEncoder encoder;
-    private ByteBuffer packets = ByteBuffer.allocate(0);
-    private @Nullable GlimpseSnapshot unfinishedSnapshot;
-    private @Nullable PacketCursor logCursor;
-    private int copiedBookCount;
-    private int stepOrderCount;
 
-    GlimpseSnapshots(EventLoop loop, String nodeName, MatchingEngine engine, ItchLog log) {
-        this.clock = loop.getClock();
+    /** From the oldest. Only the newest can be incomplete. */
+    private final ArrayDeque<GlimpseSnapshot> snapshots = new ArrayDeque<>();
+
+    private @Nullable GlimpseSnapshot recordingSnapshot;
+    private int nextOrderIndex;
+    private long lastCompletionNs;
+
+    GlimpseSnapshots(EventLoop loop, String nodeName, MatchingEngine engine, ItchLog log, DayAnnouncer announcer) {
+        this.loop = loop;
         this.engine = engine;
         this.log = log;
+        this.announcer = announcer;
         this.worker = loop.createWorker(nodeName + "-glimpse");
         this.stepTimer = loop.createTimer(this::runStep);
-        this.encoder = new ItchEncoder(engine.getBooks(), this::reserveBytes);
     }
 
-    /** Returns a cursor that has no bytes until the snapshot is complete. Logins during one build share it. */
+    /** Starts a snapshot, unless one is being built or there is no memory for another. Then it shares the newest. */
     PacketCursor openCursor() {
-        if (unfinishedSnapshot == null) {
-            unfinishedSnapshot = new GlimpseSnapshot(engine.getRestingOrderCount());
-            logCursor = log.openCursor(log.getNextSequence());
-            copiedBookCount = 0;
-            stepTimer.schedule(0);
+        snapshots.removeIf(GlimpseSnapshot::isFreed);
+        if (snapshots.isEmpty() || snapshots.getLast().isComplete()) {
+            if (snapshots.size() == MAX_SNAPSHOT_COUNT && loop.getNowNs() - lastCompletionNs >= MIN_LIFETIME_NS) {
+                snapshots.removeFirst().free();
+            }
+            if (snapshots.size() < MAX_SNAPSHOT_COUNT) {
+                startScan();
+            }
         }
-        return unfinishedSnapshot.openCursor();
+        return snapshots.getLast().openCursor();
+    }
+
+    /** Call this for each order that starts to rest. */
+    void recordOrder(int listingIndex, long orderId, Side side, int price, int quantity) {
+        if (recordingSnapshot != null) {
+            recordingSnapshot.recordOrder(listingIndex, orderId, side, price, quantity);
+        }
+    }
+
+    /** Call this when an order loses shares. {@code removedQuantity} may exceed those that it has. */
+    void recordRemoval(long orderId, int removedQuantity) {
+        if (recordingSnapshot != null) {
+            recordingSnapshot.recordRemoval(orderId, removedQuantity);
+        }
+    }
+
+    private void startScan() {
+        recordingSnapshot = new GlimpseSnapshot(engine.getBooks());
+        snapshots.add(recordingSnapshot);
+        nextOrderIndex = 0;
+        stepTimer.schedule(0);
     }
 
     private void runStep() {
-        GlimpseSnapshot snapshot = requireNonNull(unfinishedSnapshot);
-        PacketCursor cursor = requireNonNull(logCursor);
-        packets.clear();
-        for (ByteBuffer bytes = cursor.readBytes(); bytes.hasRemaining(); bytes = cursor.readBytes()) {
-            reserveBytes(bytes.remaining()).put(bytes);
+        GlimpseSnapshot snapshot = requireNonNull(recordingSnapshot);
+        nextOrderIndex = engine.scanOrders(nextOrderIndex, ORDERS_PER_STEP, snapshot::recordOrder);
+        if (nextOrderIndex >= 0) {
+            stepTimer.schedule(0);
+            return;
         }
-        int messagesLength = packets.position();
-        int previousBookCount = copiedBookCount;
-        copyNextBooks();
-        boolean isLastStep = copiedBookCount == engine.getBooks().size();
-        int ordersEndOffset = packets.position();
-        if (isLastStep) {
-            writeReferenceData();
-        }
-        long nextSequence = log.getNextSequence();
-        // The next step waits for the worker, so the buffer has one user at a time.
-        worker.execute(
-                () -> {
-                    snapshot.applyMessages(packets.slice(0, messagesLength), previousBookCount);
-                    snapshot.applyMessages(
-                            packets.slice(messagesLength, ordersEndOffset - messagesLength),
-                            ItchEncoder.MAX_SYMBOL_COUNT);
-                },
-                () -> {
-                    if (isLastStep) {
-                        snapshot.finish(packets.flip().position(ordersEndOffset), nextSequence);
-                        unfinishedSnapshot = null;
-                    } else {
-                        stepTimer.schedule(STEP_INTERVAL_NS);
-                    }
-                });
+        recordingSnapshot = null;
+        GlimpseSnapshot.Summary summary = createSummary();
+        worker.execute(snapshot::sortRuns, () -> {
+            lastCompletionNs = loop.getNowNs();
+            snapshot.complete(summary);
+        });
     }
 
-    private void copyNextBooks() {
-        encoder.setTimestamp(clock.getWallClockNs());
-        stepOrderCount = 0;
-        while (copiedBookCount < engine.getBooks().size() && stepOrderCount < ORDERS_PER_STEP) {
-            OrderBook book = engine.getBooks().get(copiedBookCount++);
-            for (Side side : List.of(Side.BUY, Side.SELL)) {
-                book.forEachOrder(side, (orderId, price, quantity) -> {
-                    encoder.onOrderAdded(book.getListingIndex(), orderId, side, price, quantity);
-                    stepOrderCount++;
-                });
-            }
-        }
-    }
-
-    private void writeReferenceData() {
-        encoder.writeStartOfDay();
-        if (engine.getMarketStatus() == MarketStatus.CLOSED) {
-            encoder.writeMarketHours(false);
-        }
-        engine.getBooks().forEach(encoder::writeListing);
-    }
-
-    private ByteBuffer reserveBytes(int length) {
-        if (packets.remaining() < length) {
-            packets = ByteBuffer.allocate(2 * (packets.position() + length)).put(packets.flip());
-        }
-        return packets;
+    private GlimpseSnapshot.Summary createSummary() {
+        ByteBuffer packets = ByteBuffer.allocate(
+                ItchEncoder.getMaxSummaryLength(engine.getBooks().size()));
+        ItchEncoder encoder = new ItchEncoder(engine.getBooks(), length -> packets);
+        long timeOfDayNs =
+                announcer.getState().utcOffsets().toTimeOfDayNs(loop.getClock().getWallClockNs());
+        encoder.setTimeOfDayNs(timeOfDayNs);
+        announcer.writeSummary(encoder);
+        return new GlimpseSnapshot.Summary(packets.flip(), log.getNextSequence(), timeOfDayNs);
     }
 }

@@ -1,18 +1,15 @@
 package com.wakefield.wex.marketdata.itch;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.TimeUnit.DAYS;
 
-import com.wakefield.wex.matching.BookListener;
 import com.wakefield.wex.matching.OrderBook;
-import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.Side;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 
-/** Encodes the changes of a matcher's books as TotalView-ITCH 5.0 messages, each in a sequenced packet. */
-final class ItchEncoder implements BookListener {
+/** Encodes TotalView-ITCH 5.0 messages, each in a sequenced packet. */
+final class ItchEncoder {
     /** Stock locates have 16 bits and start at 1. */
     static final int MAX_SYMBOL_COUNT = 65_535;
 
@@ -27,7 +24,7 @@ final class ItchEncoder implements BookListener {
     private static final int DELETE_LENGTH = 19;
     private static final int REPLACE_LENGTH = 35;
     private static final int ROUND_LOT_SIZE = 100;
-    private static final long NANOS_PER_DAY = DAYS.toNanos(1);
+    private static final int SYSTEM_EVENT_CODE_COUNT = 6;
     private static final long EIGHT_SPACES = 0x2020_2020_2020_2020L;
 
     private final List<OrderBook> books;
@@ -44,25 +41,27 @@ final class ItchEncoder implements BookListener {
         this.sink = sink;
     }
 
-    /** Sets the time of the following messages, which carry it as nanoseconds since midnight UTC. */
-    void setTimestamp(long timestampNs) {
-        timeOfDayNs = Math.floorMod(timestampNs, NANOS_PER_DAY);
+    /**
+     * Returns a bound on the packets of the day's system events, and of a directory and a trading action per symbol.
+     */
+    static int getMaxSummaryLength(int symbolCount) {
+        return SYSTEM_EVENT_CODE_COUNT * (SoupPackets.HEADER_LENGTH + SYSTEM_EVENT_LENGTH)
+                + symbolCount * (2 * SoupPackets.HEADER_LENGTH + DIRECTORY_LENGTH + TRADING_ACTION_LENGTH);
     }
 
-    /** Writes the system events for the start of messages, of system hours and of market hours. */
-    void writeStartOfDay() {
-        for (byte eventCode : "OSQ".getBytes(US_ASCII)) {
+    /** Sets the timestamp of the following messages. */
+    void setTimeOfDayNs(long timeOfDayNs) {
+        this.timeOfDayNs = timeOfDayNs;
+    }
+
+    /** Writes a message for each character of {@code eventCodes}. */
+    void writeSystemEvents(String eventCodes) {
+        for (byte eventCode : eventCodes.getBytes(US_ASCII)) {
             startMessage('S', SYSTEM_EVENT_LENGTH, 0).put(eventCode);
         }
     }
 
-    /** Writes the system event for the start or the end of market hours. */
-    void writeMarketHours(boolean open) {
-        startMessage('S', SYSTEM_EVENT_LENGTH, 0).put((byte) (open ? 'Q' : 'M'));
-    }
-
-    /** Writes the directory message of {@code book}, and a trading action with its status. */
-    void writeListing(OrderBook book) {
+    void writeDirectory(OrderBook book) {
         putSymbol(startMessage('R', DIRECTORY_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
                 .put(" N".getBytes(US_ASCII)) // no market category, normal financial status
                 .putInt(ROUND_LOT_SIZE)
@@ -70,24 +69,21 @@ final class ItchEncoder implements BookListener {
                         .getBytes(US_ASCII)) // odd lots allowed, common stock, no subtype, live, four blank flags
                 .putInt(0) // leverage factor
                 .put((byte) 'N'); // not inverse
-        onStatusChanged(book);
     }
 
     /** Writes GLIMPSE's last message, which has no ITCH header. */
-    static void writeEndOfSnapshot(PacketSink sink, long nextSequence) {
+    void writeEndOfSnapshot(long nextSequence) {
         byte[] message = ("G" + SoupPackets.formatSequence(nextSequence)).getBytes(US_ASCII);
         SoupPackets.startPacket(sink, SoupPackets.SEQUENCED_DATA, message.length)
                 .put(message);
     }
 
-    @Override
-    public void onStatusChanged(OrderBook book) {
+    void writeTradingAction(OrderBook book, boolean halted) {
         putSymbol(startMessage('H', TRADING_ACTION_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
-                .put((book.getStatus() == MarketStatus.OPEN ? "T     " : "H     ").getBytes(US_ASCII));
+                .put((halted ? "H     " : "T     ").getBytes(US_ASCII));
     }
 
-    @Override
-    public void onOrderAdded(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
+    void writeAdd(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
         ByteBuffer message = startMessage('A', ADD_LENGTH, getLocate(listingIndex))
                 .putLong(exchangeOrderId)
                 .put((byte) (side == Side.BUY ? 'B' : 'S'))
@@ -95,29 +91,24 @@ final class ItchEncoder implements BookListener {
         putSymbol(message, listingIndex).putInt(price);
     }
 
-    @Override
-    public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+    void writeExecution(int listingIndex, long exchangeOrderId, int quantity, long matchId) {
         startMessage('E', EXECUTED_LENGTH, getLocate(listingIndex))
                 .putLong(exchangeOrderId)
                 .putInt(quantity)
                 .putLong(matchId);
     }
 
-    @Override
-    public void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity) {
+    void writeCancel(int listingIndex, long exchangeOrderId, int canceledQuantity) {
         startMessage('X', CANCEL_LENGTH, getLocate(listingIndex))
                 .putLong(exchangeOrderId)
                 .putInt(canceledQuantity);
     }
 
-    @Override
-    public void onOrderDeleted(int listingIndex, long exchangeOrderId) {
+    void writeDelete(int listingIndex, long exchangeOrderId) {
         startMessage('D', DELETE_LENGTH, getLocate(listingIndex)).putLong(exchangeOrderId);
     }
 
-    @Override
-    public void onOrderReplaced(
-            int listingIndex, long previousExchangeOrderId, long exchangeOrderId, Side side, int price, int quantity) {
+    void writeReplace(int listingIndex, long previousExchangeOrderId, long exchangeOrderId, int price, int quantity) {
         startMessage('U', REPLACE_LENGTH, getLocate(listingIndex))
                 .putLong(previousExchangeOrderId)
                 .putLong(exchangeOrderId)

@@ -4,10 +4,14 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.matching.BookListener;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
@@ -19,33 +23,54 @@ import org.jspecify.annotations.Nullable;
  * every publisher of the partition has the same bytes at the same sequence numbers.
  */
 public final class ItchFeed implements AutoCloseable {
-    private static final int MAX_ITCH_READERS = 32;
-    private static final int MAX_GLIMPSE_READERS = 4;
+    // One account can have 32 and 8.
+    private static final int MAX_ITCH_READERS = 40;
+    private static final int MAX_GLIMPSE_READERS = 10;
 
     private final MatchingEngine engine;
     private final ItchLog log;
     private final ItchEncoder encoder;
+    private final DayAnnouncer announcer;
     private final GlimpseSnapshots snapshots;
     private final SoupServer itchServer;
     private final SoupServer glimpseServer;
-    private final InputHandler controlInputListener = (timestampNs, input) -> announceReferenceData();
-    private int announcedTradingDay;
-    private int announcedBookCount;
-    private boolean announcedOpen = true;
+    private final InputHandler controlInputListener = this::onControlInput;
     private boolean current;
 
-    /** Creates the feed of {@code engine}, whose every entry must from now on go through {@link #applyEntry}. */
-    public ItchFeed(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node, MatchingEngine engine) {
+    /** Receives the events of the feed's file. */
+    public interface StorageListener {
+        /** While {@code backlogged}, the disk is far behind, and each further entry takes memory. */
+        void onBacklogChange(boolean backlogged);
+
+        /** A reader was disconnected, because stored messages are damaged or unreadable. */
+        void onReadFailure(RuntimeException failure);
+    }
+
+    /**
+     * Continues the feed from {@code start}, which must correspond to the state of {@code engine}. Every further entry
+     * must go through {@link #applyEntry}.
+     */
+    public ItchFeed(
+            EventLoop loop,
+            Disk disk,
+            ClusterConfig cluster,
+            NodeConfig node,
+            MatchingEngine engine,
+            ItchCheckpoint start,
+            StorageListener listener) {
         this.engine = engine;
-        this.log = new ItchLog(disk, loop.createWorker(node.name() + "-itch"));
+        ItchBlocks format = new ItchBlocks(cluster.day(), node.partition());
+        this.log = new ItchLog(loop, disk, node.name(), format, start.getPosition(), listener);
         this.encoder = new ItchEncoder(engine.getBooks(), log);
-        this.snapshots = new GlimpseSnapshots(loop, node.name(), engine, log);
+        this.announcer = new DayAnnouncer(engine, encoder, start.getDayState());
+        this.snapshots = new GlimpseSnapshots(loop, node.name(), engine, log, announcer);
         this.itchServer = new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, this::tryOpenLog);
         this.glimpseServer = new SoupServer(
                 loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, sequence -> tryOpenSnapshot());
         loop.addAgent(itchServer);
         loop.addAgent(glimpseServer);
-        engine.setBookListener(encoder);
+        engine.setBookListener(new BookChanges());
+        endSessionIfDue();
     }
 
     /** Returns whether a publisher has already run on {@code disk} during this trading day. */
@@ -55,7 +80,7 @@ public final class ItchFeed implements AutoCloseable {
 
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
     public void applyEntry(LogRecord entry) {
-        encoder.setTimestamp(entry.getTimestampNs());
+        announcer.setTimestamp(entry.getTimestampNs());
         engine.onEntry(entry, controlInputListener);
     }
 
@@ -88,27 +113,14 @@ public final class ItchFeed implements AutoCloseable {
         itchServer.startDrain(drain);
     }
 
-    /** Returns whether the stored messages reach {@code position}. Any thread may call this. */
-    public boolean canResumeAt(ItchPosition position) {
-        return log.canResumeAt(position);
+    /** Returns the present state. It can be resumed from once a later {@link #sync} has completed. */
+    public ItchCheckpoint createCheckpoint() {
+        return new ItchCheckpoint(log.flush(), announcer.getState());
     }
 
-    /** Continues an earlier process's feed from {@code position}, which must correspond to the matcher's state. */
-    public void resumeAt(ItchPosition position) {
-        log.resumeAt(position);
-        announcedTradingDay = engine.getTradingDay();
-        announcedBookCount = engine.getBooks().size();
-        announcedOpen = isInMarketHours();
-    }
-
-    /** Writes all messages to the file, and returns the position after them. */
-    public ItchPosition flush() {
-        return log.flush();
-    }
-
-    /** Makes the flushed messages durable. Any thread may call this. */
-    public void sync() {
-        log.sync();
+    /** Makes the messages of the earlier checkpoints durable, and then runs {@code onComplete}. */
+    public void sync(Runnable onComplete) {
+        log.sync(onComplete);
     }
 
     @Override
@@ -116,25 +128,14 @@ public final class ItchFeed implements AutoCloseable {
         log.close();
     }
 
-    private boolean isInMarketHours() {
-        return engine.getMarketStatus() != MarketStatus.CLOSED;
+    private void onControlInput(long timestampNs, Frame input) {
+        announcer.onControlInput(timestampNs, input);
+        endSessionIfDue();
     }
 
-    private void announceReferenceData() {
-        if (announcedTradingDay != engine.getTradingDay()) {
-            announcedTradingDay = engine.getTradingDay();
-            encoder.writeStartOfDay();
-        }
-        if (announcedOpen != isInMarketHours()) {
-            announcedOpen = !announcedOpen;
-            encoder.writeMarketHours(announcedOpen);
-        }
-        if (engine.getBooks().size() > ItchEncoder.MAX_SYMBOL_COUNT) {
-            throw new IllegalStateException(
-                    "ITCH supports at most " + ItchEncoder.MAX_SYMBOL_COUNT + " symbols per partition");
-        }
-        while (announcedBookCount < engine.getBooks().size()) {
-            encoder.writeListing(engine.getBooks().get(announcedBookCount++));
+    private void endSessionIfDue() {
+        if (announcer.getState().hasEnded()) {
+            log.endSession();
         }
     }
 
@@ -147,5 +148,56 @@ public final class ItchFeed implements AutoCloseable {
 
     private @Nullable PacketCursor tryOpenSnapshot() {
         return current ? snapshots.openCursor() : null;
+    }
+
+    private final class BookChanges implements BookListener {
+        private static final int ALL_SHARES = Integer.MAX_VALUE;
+
+        @Override
+        public void onOrderAdded(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
+            encoder.writeAdd(listingIndex, exchangeOrderId, side, price, quantity);
+            snapshots.recordOrder(listingIndex, exchangeOrderId, side, price, quantity);
+        }
+
+        @Override
+        public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+            encoder.writeExecution(listingIndex, exchangeOrderId, quantity, matchId);
+            snapshots.recordRemoval(exchangeOrderId, quantity);
+        }
+
+        @Override
+        public void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity) {
+            encoder.writeCancel(listingIndex, exchangeOrderId, canceledQuantity);
+            snapshots.recordRemoval(exchangeOrderId, canceledQuantity);
+        }
+
+        @Override
+        public void onOrderDeleted(int listingIndex, long exchangeOrderId) {
+            encoder.writeDelete(listingIndex, exchangeOrderId);
+            snapshots.recordRemoval(exchangeOrderId, ALL_SHARES);
+        }
+
+        @Override
+        public void onOrderReplaced(
+                int listingIndex,
+                long previousExchangeOrderId,
+                long exchangeOrderId,
+                Side side,
+                int price,
+                int quantity) {
+            encoder.writeReplace(listingIndex, previousExchangeOrderId, exchangeOrderId, price, quantity);
+            snapshots.recordRemoval(previousExchangeOrderId, ALL_SHARES);
+            snapshots.recordOrder(listingIndex, exchangeOrderId, side, price, quantity);
+        }
+
+        @Override
+        public void onStatusChanged(OrderBook book) {
+            announcer.onStatusChanged(book);
+        }
+
+        @Override
+        public void onMarketStatusChanged(MarketStatus status) {
+            announcer.onMarketStatusChanged(status);
+        }
     }
 }

@@ -1,119 +1,133 @@
 package com.wakefield.wex.marketdata.itch;
 
+import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
+import static com.wakefield.wex.marketdata.itch.ItchBlocks.HEADER_LENGTH;
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.zip.CRC32C;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The day's sequenced packets, as they go on the wire. Full blocks are in one file, which a worker writes, and recent
- * ones also in memory. Blocks have a fixed length, so a binary search over the file finds any sequence number and no
- * index is needed.
- *
- * <pre>
- * offset  size  field (big-endian)
- *      0     4  CRC-32C of the rest of the block
- *      4     4  format version
- *      8     8  sequence number of the first packet
- *     16     4  end offset of the last packet
- *     20     -  whole packets, then padding
- * </pre>
+ * The day's sequenced packets, as they go on the wire, in {@link ItchBlocks}. Recent blocks are in memory. One worker
+ * writes the file and another reads it for the cursors that are further behind, so the event loop never waits for the
+ * disk. A failed write or sync stops the publisher.
  */
 final class ItchLog implements PacketSink, AutoCloseable {
     static final String FILE_NAME = "itch.log";
-    private static final int FORMAT_VERSION = 1;
-    private static final int BLOCK_LENGTH = 64 * 1024;
-    private static final int VERSION_OFFSET = 4;
-    private static final int FIRST_SEQUENCE_OFFSET = 8;
-    private static final int END_OFFSET = 16;
-    private static final int HEADER_LENGTH = 20;
 
-    private static final int CACHED_BLOCK_COUNT = 64;
+    /** A third of a second at the peak rate. */
+    private static final int MIN_CACHED_BLOCK_COUNT = 256;
+
+    private static final int MAX_UNWRITTEN_BLOCK_COUNT = 512;
+    private static final int UNKNOWN = -1;
+    private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
 
     private final DiskFile file;
-    private final Worker writer;
-    private final CachedBlock[] cachedBlocks = new CachedBlock[CACHED_BLOCK_COUNT];
-    private final ByteBuffer openBlock = ByteBuffer.allocateDirect(BLOCK_LENGTH);
-    private final ByteBuffer openBlockView = openBlock.duplicate();
-    private final ByteBuffer storedBlock = ByteBuffer.allocateDirect(BLOCK_LENGTH);
-    private final CRC32C checksum = new CRC32C();
-    private long storedBlockCount;
-    private long nextSequence = 1;
+    private final ItchBlocks format;
+    private final Worker writeWorker;
+    private final Worker readWorker;
+    private final ItchFeed.StorageListener listener;
 
-    /** Opens the file. The log is empty unless {@link #resumeAt} keeps some of it. */
-    ItchLog(Disk disk, Worker writer) {
-        this.file = disk.open(FILE_NAME);
-        this.writer = writer;
-        Arrays.setAll(cachedBlocks, index -> new CachedBlock());
-        startBlock();
+    /** The blocks from {@link #firstCachedIndex} to the open one. A sealed block changes only when it is recycled. */
+    private final Long2ObjectHashMap<Block> cachedBlocks = new Long2ObjectHashMap<>();
+
+    private ByteBuffer openBlock;
+    private long firstCachedIndex;
+    private long writtenBlockCount;
+    private long sealedBlockCount;
+    private long nextSequence;
+    private boolean ended;
+
+    /** A block boundary. */
+    record Position(long blockCount, long nextSequence) {
+        static final Position START = new Position(0, 1);
+    }
+
+    private record Block(ByteBuffer bytes, ByteBuffer view) {}
+
+    /** Opens the file, and discards its contents after {@code start}. */
+    ItchLog(
+            EventLoop loop,
+            Disk disk,
+            String nodeName,
+            ItchBlocks format,
+            Position start,
+            ItchFeed.StorageListener listener) {
+        try (DiskFile unpacedFile = disk.open(FILE_NAME)) {
+            unpacedFile.truncate(start.blockCount() * BLOCK_LENGTH);
+        }
+        this.file = loop.getIoScheduler().createPacedDisk(disk).open(FILE_NAME);
+        this.format = format;
+        this.writeWorker = loop.createWorker(nodeName + "-itch-write");
+        this.readWorker = loop.createWorker(nodeName + "-itch-read");
+        this.listener = listener;
+        this.firstCachedIndex = start.blockCount();
+        this.writtenBlockCount = start.blockCount();
+        this.sealedBlockCount = start.blockCount();
+        this.nextSequence = start.nextSequence();
+        this.openBlock = startBlock();
+    }
+
+    /**
+     * Checks that the file has a valid block that ends at {@code position}, and throws an UncheckedIOException if not.
+     */
+    static void requirePosition(Disk disk, ItchBlocks format, Position position) {
+        if (position.blockCount() > 0) {
+            try (DiskFile file = disk.open(FILE_NAME)) {
+                new ItchFileReader(file, format)
+                        .readChunk(position.nextSequence(), position.blockCount() - 1, position.blockCount());
+            }
+        }
     }
 
     long getNextSequence() {
         return nextSequence;
     }
 
-    boolean canResumeAt(ItchPosition position) {
-        return file.getSize() >= position.blockCount() * BLOCK_LENGTH;
+    /** Returns whether the disk is so far behind that the caller should stop appending. */
+    boolean isBacklogged() {
+        return sealedBlockCount - writtenBlockCount >= MAX_UNWRITTEN_BLOCK_COUNT;
     }
 
-    /** Discards the file's contents after {@code position}, and continues from there. */
-    void resumeAt(ItchPosition position) {
-        storedBlockCount = position.blockCount();
-        nextSequence = position.nextSequence();
-        file.truncate(storedBlockCount * BLOCK_LENGTH);
-        startBlock();
+    /** Notes that no packet will follow. */
+    void endSession() {
+        ended = true;
     }
 
-    /** Writes all blocks to the file, and returns the position after them. */
-    ItchPosition flush() {
+    /** Queues all packets for writing, and returns the position after them. */
+    Position flush() {
         if (openBlock.position() > HEADER_LENGTH) {
-            storeBlock();
+            sealBlock();
         }
-        // Repeating the worker's writes is harmless, and avoids waiting for it.
-        Arrays.stream(cachedBlocks).filter(block -> block.isQueued).forEach(CachedBlock::writeToFile);
-        return new ItchPosition(storedBlockCount, nextSequence);
+        return new Position(sealedBlockCount, nextSequence);
     }
 
-    /** Makes the stored blocks durable. Any thread may call this. */
-    void sync() {
-        file.sync();
+    /** Makes the flushed packets durable, and then runs {@code onComplete}. */
+    void sync(Runnable onComplete) {
+        writeWorker.execute(file::sync, onComplete);
     }
 
     @Override
     public ByteBuffer claimPacket(int length) {
         if (openBlock.remaining() < length) {
-            storeBlock();
+            sealBlock();
         }
         nextSequence++;
         return openBlock;
     }
 
-    /**
-     * Opens a cursor at {@code sequence}, from 1 to {@link #getNextSequence}.
-     *
-     * @throws UncheckedIOException here or from the cursor, if a block is damaged
-     */
+    /** Opens a cursor at {@code sequence}, from 1 to {@link #getNextSequence}. */
     PacketCursor openCursor(long sequence) {
-        long lowIndex = openBlock.getLong(FIRST_SEQUENCE_OFFSET) <= sequence ? storedBlockCount : 0;
-        long highIndex = storedBlockCount;
-        while (lowIndex < highIndex) {
-            long middleIndex = (lowIndex + highIndex + 1) / 2;
-            if (readBlock(middleIndex).getLong(FIRST_SEQUENCE_OFFSET) <= sequence) {
-                lowIndex = middleIndex;
-            } else {
-                highIndex = middleIndex - 1;
-            }
+        long blockIndex = sealedBlockCount;
+        while (blockIndex >= firstCachedIndex && ItchBlocks.getFirstSequence(getBlock(blockIndex).bytes) > sequence) {
+            blockIndex--;
         }
-        ByteBuffer block = readBlock(lowIndex);
-        int offset = HEADER_LENGTH;
-        for (long skipped = block.getLong(FIRST_SEQUENCE_OFFSET); skipped < sequence; skipped++) {
-            offset += SoupPackets.getPacketLength(block, offset);
-        }
-        return new Cursor(sequence, lowIndex, offset);
+        return new Cursor(sequence, blockIndex >= firstCachedIndex ? blockIndex : UNKNOWN);
     }
 
     @Override
@@ -121,84 +135,60 @@ final class ItchLog implements PacketSink, AutoCloseable {
         file.close();
     }
 
-    private void startBlock() {
-        openBlock
-                .clear()
-                .position(HEADER_LENGTH)
-                .putInt(VERSION_OFFSET, FORMAT_VERSION)
-                .putLong(FIRST_SEQUENCE_OFFSET, nextSequence);
+    private Block getBlock(long blockIndex) {
+        return requireNonNull(cachedBlocks.get(blockIndex));
     }
 
-    private void storeBlock() {
-        openBlock.putInt(END_OFFSET, openBlock.position());
-        openBlock.putInt(0, computeChecksum(openBlock));
-        CachedBlock cachedBlock = getCachedBlock(storedBlockCount);
-        if (cachedBlock.isQueued) {
-            // The worker is behind by the whole cache, so the disk has to slow this thread.
-            file.write(openBlock.clear(), storedBlockCount * BLOCK_LENGTH);
+    private ByteBuffer startBlock() {
+        Block block;
+        if (cachedBlocks.size() >= MIN_CACHED_BLOCK_COUNT && firstCachedIndex < writtenBlockCount) {
+            block = requireNonNull(cachedBlocks.remove(firstCachedIndex++));
         } else {
-            cachedBlock.queueOpenBlock();
+            ByteBuffer bytes = ByteBuffer.allocateDirect(BLOCK_LENGTH);
+            block = new Block(bytes, bytes.duplicate());
         }
-        storedBlockCount++;
-        startBlock();
+        cachedBlocks.put(sealedBlockCount, block);
+        format.startBlock(block.bytes, nextSequence);
+        return block.bytes;
     }
 
-    /** Returns a view of a block whose limit is the end of its last packet. */
-    private ByteBuffer readBlock(long blockIndex) {
-        if (blockIndex == storedBlockCount) {
-            return openBlockView.limit(openBlock.position());
+    private void sealBlock() {
+        ItchBlocks.sealBlock(openBlock, nextSequence);
+        ByteBuffer bytes = openBlock.slice(0, BLOCK_LENGTH);
+        long fileOffset = sealedBlockCount++ * BLOCK_LENGTH;
+        writeWorker.execute(() -> file.write(bytes, fileOffset), this::onBlockWritten);
+        openBlock = startBlock();
+        if (isBacklogged()) {
+            listener.onBacklogChange(true);
         }
-        CachedBlock cachedBlock = getCachedBlock(blockIndex);
-        if (cachedBlock.blockIndex == blockIndex) {
-            return cachedBlock.view.limit(cachedBlock.bytes.getInt(END_OFFSET));
-        }
-        if (file.read(storedBlock.clear(), blockIndex * BLOCK_LENGTH) != BLOCK_LENGTH
-                || storedBlock.getInt(0) != computeChecksum(storedBlock)
-                || storedBlock.getInt(VERSION_OFFSET) != FORMAT_VERSION) {
-            throw new UncheckedIOException(new IOException("block " + blockIndex + " of " + FILE_NAME
-                    + " is damaged; restart the publisher with an empty data directory to rebuild it"));
-        }
-        return storedBlock.limit(storedBlock.getInt(END_OFFSET));
     }
 
-    private int computeChecksum(ByteBuffer block) {
-        checksum.reset();
-        checksum.update(block.position(VERSION_OFFSET));
-        return (int) checksum.getValue();
-    }
-
-    private CachedBlock getCachedBlock(long blockIndex) {
-        return cachedBlocks[(int) (blockIndex % CACHED_BLOCK_COUNT)];
-    }
-
-    /** A copy of a full block, which does not change while it is queued for the worker. */
-    private final class CachedBlock {
-        private final ByteBuffer bytes = ByteBuffer.allocateDirect(BLOCK_LENGTH);
-        private final ByteBuffer view = bytes.duplicate();
-        private long blockIndex = -1;
-        private boolean isQueued;
-
-        void queueOpenBlock() {
-            bytes.put(0, openBlock, 0, BLOCK_LENGTH);
-            blockIndex = storedBlockCount;
-            isQueued = true;
-            writer.execute(this::writeToFile, () -> isQueued = false);
-        }
-
-        void writeToFile() {
-            file.write(bytes.duplicate(), blockIndex * BLOCK_LENGTH);
+    private void onBlockWritten() {
+        boolean wasBacklogged = isBacklogged();
+        writtenBlockCount++;
+        if (wasBacklogged && !isBacklogged()) {
+            listener.onBacklogChange(false);
         }
     }
 
     private final class Cursor implements PacketCursor {
         private final long firstSequence;
+        private long sequence;
         private long blockIndex;
-        private int offset;
+        private int offset = UNKNOWN;
 
-        Cursor(long firstSequence, long blockIndex, int offset) {
+        /** Only the worker uses this. */
+        private @Nullable ItchFileReader fileReader;
+
+        private ByteBuffer loadedPackets = NO_PACKETS;
+        private boolean isLoading;
+        private boolean hasFailed;
+        private volatile boolean isClosed;
+
+        Cursor(long firstSequence, long blockIndex) {
             this.firstSequence = firstSequence;
+            this.sequence = firstSequence;
             this.blockIndex = blockIndex;
-            this.offset = offset;
         }
 
         @Override
@@ -208,14 +198,80 @@ final class ItchLog implements PacketSink, AutoCloseable {
 
         @Override
         public ByteBuffer readBytes() {
-            ByteBuffer block = readBlock(blockIndex).position(offset);
-            if (blockIndex == storedBlockCount) {
-                offset = block.limit();
-                return block;
+            if (hasFailed) {
+                throw new UnavailableException("this publisher cannot read its stored messages");
             }
-            blockIndex++;
-            offset = HEADER_LENGTH;
-            return block.hasRemaining() ? block : readBytes();
+            ByteBuffer packets = loadedPackets;
+            loadedPackets = NO_PACKETS;
+            if (packets.hasRemaining() || isLoading) {
+                return packets;
+            }
+            if (blockIndex >= firstCachedIndex) {
+                return readCachedBlock();
+            }
+            startLoading();
+            return NO_PACKETS;
+        }
+
+        @Override
+        public boolean hasBacklog() {
+            return loadedPackets.hasRemaining() || (!isLoading && sequence < nextSequence);
+        }
+
+        @Override
+        public boolean isAtEndOfSession() {
+            return ended && sequence == nextSequence && !loadedPackets.hasRemaining();
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+        }
+
+        private ByteBuffer readCachedBlock() {
+            Block block = getBlock(blockIndex);
+            int startOffset = offset == UNKNOWN ? ItchBlocks.findPacket(block.bytes, sequence) : offset;
+            if (blockIndex == sealedBlockCount) {
+                sequence = nextSequence;
+                offset = openBlock.position();
+            } else {
+                sequence = ItchBlocks.getNextSequence(block.bytes);
+                offset = HEADER_LENGTH;
+                blockIndex++;
+            }
+            return block.view.limit(block.bytes.position()).position(startOffset);
+        }
+
+        private void startLoading() {
+            isLoading = true;
+            long startSequence = sequence;
+            long startIndex = blockIndex;
+            long endIndex = firstCachedIndex;
+            readWorker.submit(
+                    () -> isClosed
+                            ? new ItchFileReader.Chunk(NO_PACKETS, startIndex, startSequence)
+                            : loadChunk(startSequence, startIndex, endIndex),
+                    this::onChunkLoaded,
+                    failure -> {
+                        hasFailed = true;
+                        listener.onReadFailure(failure);
+                    });
+        }
+
+        private ItchFileReader.Chunk loadChunk(long startSequence, long startIndex, long endIndex) {
+            if (fileReader == null) {
+                fileReader = new ItchFileReader(file, format);
+            }
+            long foundIndex = startIndex == UNKNOWN ? fileReader.findBlock(startSequence, endIndex) : startIndex;
+            return fileReader.readChunk(startSequence, foundIndex, endIndex);
+        }
+
+        private void onChunkLoaded(ItchFileReader.Chunk chunk) {
+            isLoading = false;
+            loadedPackets = chunk.packets();
+            sequence = chunk.nextSequence();
+            blockIndex = chunk.nextBlockIndex();
+            offset = UNKNOWN;
         }
     }
 }

@@ -6,29 +6,29 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The server's end of one SoupBinTCP connection. A debug packet gives the cause of every rejection or disconnection.
  */
 final class SoupConnection implements ByteConnection.Handler {
-    private static final Logger LOG = LoggerFactory.getLogger(SoupConnection.class);
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
     private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(15);
 
     /** How long a login waits for its sequence number, since a standby can be slightly behind a failed publisher. */
     private static final long SEQUENCE_TIMEOUT_NS = SECONDS.toNanos(2);
 
-    /** Bounds the time that one replaying reader takes from live readers in each event loop iteration. */
-    private static final int BATCH_LENGTH = 128 * 1024;
+    /** A reader closes at End of Session. Closing first could reset the connection before it has read that far. */
+    private static final long END_OF_SESSION_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    /** The rest of one block of the log, and the next one. */
+    private static final int READS_PER_BATCH = 2;
 
     private static final int LOGIN_LENGTH = SoupPackets.USERNAME_LENGTH
             + SoupPackets.PASSWORD_LENGTH
@@ -41,9 +41,12 @@ final class SoupConnection implements ByteConnection.Handler {
     private final Timer checkTimer;
     private @Nullable PacketCursor cursor;
     private @Nullable Account account;
+    private Quota.@Nullable Lease lease;
     private long requestedSequence;
     private long deadlineNs;
+    private boolean isBehind;
     private boolean sentSinceCheck;
+    private boolean sentEndOfSession;
 
     SoupConnection(EventLoop loop, Socket socket, SoupServer server) {
         this.loop = loop;
@@ -54,29 +57,26 @@ final class SoupConnection implements ByteConnection.Handler {
         setDeadline(IDLE_TIMEOUT_NS);
     }
 
-    /**
-     * Sends the next batch if the socket has taken the previous one. Returns 1 if there may be more to send at once.
-     */
-    int sendPackets() {
-        if (account == null || connection.getPendingBytes() > 0) {
-            return 0;
+    /** Returns whether a batch is available, and the socket has taken the previous one. */
+    boolean hasBacklog() {
+        return isBehind && connection.getPendingBytes() == 0 && !connection.isClosed();
+    }
+
+    /** Sends the next batch if the socket has taken the previous one. */
+    void sendPackets() {
+        if (connection.getPendingBytes() > 0 || sentEndOfSession) {
+            return;
+        }
+        if (cursor == null) {
+            tryAcceptLogin();
         }
         try {
-            if (cursor == null) {
-                tryAcceptLogin();
-            }
-            boolean hasMore = cursor != null;
-            while (hasMore && connection.getPendingBytes() < BATCH_LENGTH) {
-                ByteBuffer bytes = requireNonNull(cursor).readBytes();
-                hasMore = bytes.hasRemaining();
-                appendBytes(bytes);
+            if (cursor != null) {
+                appendBatch(cursor);
             }
             connection.flush();
-            return hasMore ? 1 : 0;
-        } catch (UncheckedIOException e) {
-            LOG.error("cannot serve an ITCH reader: {}", e.getMessage());
-            disconnect("this publisher cannot read its stored messages");
-            return 0;
+        } catch (PacketCursor.UnavailableException e) {
+            disconnect(String.valueOf(e.getMessage()));
         }
     }
 
@@ -112,11 +112,14 @@ final class SoupConnection implements ByteConnection.Handler {
         if (cursor != null) {
             cursor.close();
         }
+        if (lease != null) {
+            lease.releaseAll();
+        }
         server.removeConnection(this);
     }
 
     private void onPacket(ByteBuffer packet) {
-        if (cursor != null) {
+        if (cursor != null && !sentEndOfSession) {
             setDeadline(IDLE_TIMEOUT_NS);
         }
         int type = Byte.toUnsignedInt(packet.get());
@@ -144,15 +147,33 @@ final class SoupConnection implements ByteConnection.Handler {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + server.getSessionName());
         } else if (!sequence.matches("0*\\d{0,18}")) {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the sequence number must be 1 to 18 digits");
-        } else if (server.isFull()) {
+        } else if (!tryAcquireQuota(loginAccount)) {
             rejectLogin(
                     SoupPackets.REJECT_SESSION_UNAVAILABLE,
-                    "this port is at its limit of " + server.getMaxReaderCount() + " readers");
+                    server.getReaderQuota().describeRefusal("readers"));
         } else {
             account = loginAccount;
             server.addReader(this);
             requestedSequence = sequence.isEmpty() ? 0 : Long.parseLong(sequence);
             setDeadline(SEQUENCE_TIMEOUT_NS);
+        }
+    }
+
+    private boolean tryAcquireQuota(Account loginAccount) {
+        lease = server.getReaderQuota().openLease(loginAccount.credentials().username());
+        return lease.tryAcquire(1);
+    }
+
+    private void appendBatch(PacketCursor source) {
+        int readCount = 0;
+        do {
+            appendBytes(source.readBytes());
+            isBehind = source.hasBacklog();
+        } while (isBehind && ++readCount < READS_PER_BATCH);
+        if (source.isAtEndOfSession()) {
+            appendPacket(SoupPackets.END_OF_SESSION, "");
+            sentEndOfSession = true;
+            setDeadline(END_OF_SESSION_TIMEOUT_NS);
         }
     }
 
@@ -177,11 +198,13 @@ final class SoupConnection implements ByteConnection.Handler {
 
     private void checkTimeouts() {
         if (loop.getNowNs() < deadlineNs) {
-            if (cursor != null && !sentSinceCheck && connection.getPendingBytes() == 0) {
+            if (cursor != null && !sentSinceCheck && !sentEndOfSession && connection.getPendingBytes() == 0) {
                 appendPacket(SoupPackets.SERVER_HEARTBEAT, "");
                 connection.flush();
             }
             sentSinceCheck = false;
+        } else if (sentEndOfSession) {
+            connection.close();
         } else if (account != null && cursor == null) {
             rejectLogin(
                     SoupPackets.REJECT_SESSION_UNAVAILABLE,

@@ -14,6 +14,7 @@ final class SoupPackets {
     static final char LOGIN_REJECTED = 'J';
     static final char SEQUENCED_DATA = 'S';
     static final char SERVER_HEARTBEAT = 'H';
+    static final char END_OF_SESSION = 'Z';
     static final char DEBUG = '+';
 
     static final String REJECT_NOT_AUTHORIZED = "A";

@@ -8,13 +8,14 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
+import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,17 @@ final class SoupServer implements Agent {
 
     private static final String SESSION_LETTERS = "PQRSTUVWXYZABCDEFGHIJKLMNO";
 
+    /** Bounds the time that readers who are behind take from the live feeds in each event loop iteration. */
+    private static final int MAX_BACKLOG_BATCHES_PER_ITERATION = 4;
+
     private final int tradingDay;
     private final int partition;
-    private final int maxReaderCount;
+    private final Quota readerQuota;
     private final CursorFactory cursorFactory;
     private final Network.Listener listener;
-    private final List<SoupConnection> readers = new ArrayList<>();
+    /** In the order of their next turn. */
+    private final ArrayDeque<SoupConnection> readers = new ArrayDeque<>();
+
     private final UnauthenticatedConnections<SoupConnection> unauthenticated =
             new UnauthenticatedConnections<>(SoupConnection::disconnect);
     private int recoveryNumber;
@@ -54,7 +60,7 @@ final class SoupServer implements Agent {
         this.tradingDay = cluster.tradingDay();
         this.partition = node.partition();
         this.accounts = cluster.getAccounts(AccessProtocol.ITCH);
-        this.maxReaderCount = maxReaderCount;
+        this.readerQuota = new Quota(maxReaderCount);
         this.cursorFactory = cursorFactory;
         this.listener = loop.getNetwork()
                 .listen(
@@ -64,12 +70,21 @@ final class SoupServer implements Agent {
 
     @Override
     public int doWork(long nowNs) {
-        int workCount = 0;
-        // Backwards, because a connection removes itself when it closes.
-        for (int index = readers.size() - 1; index >= 0; index--) {
-            workCount += readers.get(index).sendPackets();
+        int backlogCount = 0;
+        boolean hasBacklog = false;
+        // A connection removes itself when it closes, so each moves to the end before it sends.
+        for (int remaining = readers.size(); remaining > 0; remaining--) {
+            SoupConnection reader = readers.remove();
+            readers.add(reader);
+            if (!reader.hasBacklog() || ++backlogCount <= MAX_BACKLOG_BATCHES_PER_ITERATION) {
+                reader.sendPackets();
+            }
+            hasBacklog |= reader.hasBacklog();
         }
-        return workCount;
+        if (backlogCount > MAX_BACKLOG_BATCHES_PER_ITERATION) {
+            readers.add(readers.remove());
+        }
+        return hasBacklog ? 1 : 0;
     }
 
     String getSessionName() {
@@ -82,8 +97,8 @@ final class SoupServer implements Agent {
         disconnectAll("the current session is " + getSessionName());
     }
 
-    int getMaxReaderCount() {
-        return maxReaderCount;
+    Quota getReaderQuota() {
+        return readerQuota;
     }
 
     CursorFactory getCursorFactory() {
@@ -108,10 +123,6 @@ final class SoupServer implements Agent {
                 reader.disconnect(FeedLimits.ACCOUNT_CHANGED);
             }
         }
-    }
-
-    boolean isFull() {
-        return readers.size() >= maxReaderCount;
     }
 
     void addReader(SoupConnection connection) {

@@ -1,0 +1,125 @@
+package com.wakefield.wex.marketdata.itch;
+
+import com.wakefield.wex.marketdata.itch.DayState.Phase;
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.ReservedCommandIds;
+import com.wakefield.wex.protocol.UtcOffsets;
+import com.wakefield.wex.protocol.codec.AuditInputDecoder;
+import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+
+/**
+ * Decides the system events, the directory and the trading actions of the ITCH feed. A trading action tells whether a
+ * symbol is halted, and system events tell whether the market is open, so the close halts no symbol.
+ */
+final class DayAnnouncer {
+    private final MatchingEngine engine;
+    private final ItchEncoder encoder;
+    private DayState state;
+    private int announcedBookCount;
+
+    /** {@code state} must correspond to that of {@code engine}. */
+    DayAnnouncer(MatchingEngine engine, ItchEncoder encoder, DayState state) {
+        this.engine = engine;
+        this.encoder = encoder;
+        this.state = state;
+        this.announcedBookCount = engine.getBooks().size();
+    }
+
+    DayState getState() {
+        return state;
+    }
+
+    /** Sets the time of the following messages. */
+    void setTimestamp(long timestampNs) {
+        encoder.setTimeOfDayNs(state.utcOffsets().toTimeOfDayNs(timestampNs));
+    }
+
+    /** Call this when the matcher has applied {@code input}. */
+    void onControlInput(long timestampNs, Frame input) {
+        switch (input.getType()) {
+            case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(timestampNs, input);
+            case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours();
+            case AuditInputDecoder.TEMPLATE_ID ->
+                onCommand(input.decode(new AuditInputDecoder()).commandId());
+            default -> {}
+        }
+        if (engine.getBooks().size() > ItchEncoder.MAX_SYMBOL_COUNT) {
+            throw new IllegalStateException(
+                    "ITCH supports at most " + ItchEncoder.MAX_SYMBOL_COUNT + " symbols per partition");
+        }
+        while (announcedBookCount < engine.getBooks().size()) {
+            OrderBook book = engine.getBooks().get(announcedBookCount++);
+            encoder.writeDirectory(book);
+            onStatusChanged(book);
+        }
+    }
+
+    /** Precedes the status changes of the books, and the deletions of the orders that the close expires. */
+    void onMarketStatusChanged(MarketStatus status) {
+        if (status == MarketStatus.CLOSED && state.phase() == Phase.OPEN && !state.isFirstVersion()) {
+            enterPhase(Phase.CLOSED, "M");
+        }
+    }
+
+    void onStatusChanged(OrderBook book) {
+        if (state.phase() == Phase.OPEN || state.isFirstVersion()) {
+            encoder.writeTradingAction(book, isHalted(book));
+        }
+    }
+
+    /** Writes what a snapshot has before its orders. */
+    void writeSummary(ItchEncoder target) {
+        target.writeSystemEvents(state.phase().getEventCodes());
+        for (OrderBook book : engine.getBooks()) {
+            target.writeDirectory(book);
+            if (state.hasOpened()) {
+                target.writeTradingAction(book, isHalted(book));
+            }
+        }
+    }
+
+    private void onStartDay(long timestampNs, Frame input) {
+        if (state.phase() == Phase.NOT_STARTED) {
+            boolean isFirstVersion = input.getVersion() == 1;
+            Phase phase = isFirstVersion ? Phase.OPEN : Phase.PRE_OPEN;
+            state = new DayState(phase, isFirstVersion, UtcOffsets.decode(input.decode(new StartDayInputDecoder())));
+            setTimestamp(timestampNs);
+            encoder.writeSystemEvents(phase.getEventCodes());
+        }
+    }
+
+    /** A day that starts open has an input that opens it too, after its listings. */
+    private void onMarketHours() {
+        boolean isClosed = engine.getMarketStatus() == MarketStatus.CLOSED;
+        if (isClosed && state.phase() == Phase.OPEN) {
+            enterPhase(Phase.CLOSED, "M");
+        } else if (!isClosed && (state.phase() == Phase.PRE_OPEN || state.phase() == Phase.CLOSED)) {
+            if (!state.isFirstVersion()) {
+                engine.getBooks().forEach(book -> encoder.writeTradingAction(book, isHalted(book)));
+            }
+            enterPhase(Phase.OPEN, "Q");
+        }
+    }
+
+    private void onCommand(long commandId) {
+        if (commandId == ReservedCommandIds.END_OF_DAY && !state.hasEnded()) {
+            enterPhase(state.hasOpened() ? Phase.ENDED : Phase.ENDED_UNOPENED, "EC");
+        }
+    }
+
+    private void enterPhase(Phase phase, String eventCodes) {
+        state = state.withPhase(phase);
+        encoder.writeSystemEvents(eventCodes);
+    }
+
+    private boolean isHalted(OrderBook book) {
+        if (book.getStatus() == MarketStatus.CLOSED && !state.isFirstVersion()) {
+            return book.isHalted() || book.isDelisted();
+        }
+        return book.getStatus() != MarketStatus.OPEN;
+    }
+}

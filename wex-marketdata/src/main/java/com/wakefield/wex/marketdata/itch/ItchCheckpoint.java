@@ -1,0 +1,53 @@
+package com.wakefield.wex.marketdata.itch;
+
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.protocol.UtcOffsets;
+import com.wakefield.wex.transport.Disk;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** The state of an {@link ItchFeed} between two journal entries, from which a restarted publisher can continue. */
+public final class ItchCheckpoint {
+    public static final ItchCheckpoint START = new ItchCheckpoint(ItchLog.Position.START, DayState.START);
+
+    private final ItchLog.Position position;
+    private final DayState dayState;
+
+    ItchCheckpoint(ItchLog.Position position, DayState dayState) {
+        this.position = position;
+        this.dayState = dayState;
+    }
+
+    public static ItchCheckpoint read(DataInput input) throws IOException {
+        return new ItchCheckpoint(
+                new ItchLog.Position(input.readLong(), input.readLong()),
+                new DayState(
+                        DayState.Phase.valueOf(input.readUTF()),
+                        input.readBoolean(),
+                        new UtcOffsets(input.readInt(), input.readLong(), input.readInt())));
+    }
+
+    public void write(DataOutput output) throws IOException {
+        output.writeLong(position.blockCount());
+        output.writeLong(position.nextSequence());
+        output.writeUTF(dayState.phase().name());
+        output.writeBoolean(dayState.isFirstVersion());
+        output.writeInt(dayState.utcOffsets().offsetSeconds());
+        output.writeLong(dayState.utcOffsets().transitionNs());
+        output.writeInt(dayState.utcOffsets().nextOffsetSeconds());
+    }
+
+    /** Throws an UncheckedIOException unless the log on {@code disk} is of that day and partition, and reaches here. */
+    public void requireLog(Disk disk, ClusterDay day, int partition) {
+        ItchLog.requirePosition(disk, new ItchBlocks(day, partition), position);
+    }
+
+    ItchLog.Position getPosition() {
+        return position;
+    }
+
+    DayState getDayState() {
+        return dayState;
+    }
+}

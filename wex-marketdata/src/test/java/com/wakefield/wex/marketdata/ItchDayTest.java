@@ -1,0 +1,167 @@
+package com.wakefield.wex.marketdata;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.ProtocolVersion;
+import com.wakefield.wex.protocol.ReservedCommandIds;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The system events, trading actions and timestamps of whole days. */
+class ItchDayTest {
+    private static final String PUBLISHER = "publisher-0-0";
+    private static final int SYMBOL_COUNT = TestClusters.SYMBOLS.size();
+    private static final DirectBuffer OPEN = ControlInputs.encodeMarketHours(true);
+    private static final DirectBuffer CLOSE = ControlInputs.encodeMarketHours(false);
+    private static final DirectBuffer END_OF_DAY = ControlInputs.encodeAudit(ReservedCommandIds.END_OF_DAY, "", "");
+
+    private SimulatedFeed feed;
+    private SoupReader reader;
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    @Test
+    void shouldAnnounceEachEventOfALaterDayOnce() {
+        startDay(ProtocolVersion.CURRENT, CLOSE);
+        assertThat(describeEvents(reader)).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT));
+
+        appendInputs(OPEN, OPEN);
+        feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+        appendInputs(CLOSE, CLOSE, END_OF_DAY);
+
+        assertThat(describeEvents(reader))
+                .isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "QAMDEC");
+        assertThat(reader.packets).last().isEqualTo("Z");
+        feed.runFor(3_000);
+        assertThat(reader.connection.isClosed()).isTrue();
+        assertThat(reader.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldOpenTheFirstDayAfterItsDirectory() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+
+        assertThat(describeEvents(reader)).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "Q");
+    }
+
+    @Test
+    void shouldOpenNeitherAHaltedNorADelistedSymbol() {
+        long newSymbol = Symbols.encode("RENAMED");
+        startDay(ProtocolVersion.CURRENT, CLOSE);
+
+        appendInputs(
+                ControlInputs.encodeHalt(TestClusters.SYMBOLS.get(0), true),
+                ControlInputs.encodeDelisting(TestClusters.SYMBOLS.get(1), true),
+                ControlInputs.encodeSymbolRules(newSymbol, 100_000, 0),
+                OPEN,
+                ControlInputs.encodeHalt(TestClusters.SYMBOLS.get(0), false));
+
+        assertThat(describeEvents(reader)).endsWith("Rhh" + "t".repeat(SYMBOL_COUNT - 1) + "Qt");
+    }
+
+    @Test
+    void shouldSummarizeTheDayInASnapshot() {
+        startDay(ProtocolVersion.CURRENT, CLOSE);
+        assertThat(describeSnapshot()).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "G");
+
+        appendInputs(OPEN, ControlInputs.encodeHalt(TestClusters.SYMBOLS.get(0), true), CLOSE);
+
+        assertThat(describeSnapshot()).isEqualTo("OSQMRh" + "Rt".repeat(SYMBOL_COUNT - 1) + "G");
+    }
+
+    @Test
+    void shouldKeepTheMessagesOfADayThatTheFirstVersionStarted() {
+        startDay(1, CLOSE);
+
+        appendInputs(OPEN, CLOSE, END_OF_DAY);
+
+        String halts = "h".repeat(SYMBOL_COUNT);
+        assertThat(describeEvents(reader))
+                .isEqualTo("OSQ" + "Rt".repeat(SYMBOL_COUNT) + halts + "M" + "t".repeat(SYMBOL_COUNT) + "Q" + halts
+                        + "MEC");
+        assertThat(getLastTimeOfDay()).isEqualTo("14:30");
+    }
+
+    @Test
+    void shouldContinueTheDayFromACheckpoint() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        feed.tradeFor(3_000);
+        feed.getProcess(PUBLISHER).getHost().losePower();
+        feed.startNode(PUBLISHER);
+        appendInputs(OPEN, CLOSE, END_OF_DAY);
+
+        SoupReader restarted = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1);
+        SoupReader standby = SoupReader.logIn(feed, "publisher-0-1", Service.ITCH, 1);
+        feed.runFor(1_000);
+
+        assertThat(restarted.getMessages()).isEqualTo(standby.getMessages());
+        assertThat(restarted.packets).last().isEqualTo("Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-08T14:30:00Z,09:30",
+        "2027-01-09T00:30:00Z,19:30",
+        "2027-03-14T06:59:00Z,01:59",
+        "2027-03-15T13:30:00Z,09:30"
+    })
+    void shouldStampMessagesWithTheTimeOfDayInNewYork(Instant time, String expected) {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+
+        feed.partition.setTime(time);
+        appendInputs(CLOSE);
+
+        assertThat(getLastTimeOfDay()).isEqualTo(expected);
+    }
+
+    private void startDay(int version, DirectBuffer marketHours) {
+        feed = new SimulatedFeed(1, new MockPartition(TestClusters.LISTINGS, version), 1);
+        reader = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1);
+        appendInputs(marketHours);
+    }
+
+    private void appendInputs(DirectBuffer... inputs) {
+        Stream.of(inputs).forEach(feed.partition::appendControlInput);
+        feed.runFor(20);
+    }
+
+    private String describeSnapshot() {
+        SoupReader snapshot = SoupReader.logIn(feed, PUBLISHER, Service.GLIMPSE, 1);
+        feed.runFor(20);
+        return describeEvents(snapshot);
+    }
+
+    /** Returns a character per message: a system event's code, a trading state in lower case, or else the type. */
+    private static String describeEvents(SoupReader source) {
+        return source.getMessages().stream()
+                .map(message -> switch (message.charAt(0)) {
+                    case 'S' -> message.substring(11);
+                    case 'H' -> message.substring(19, 20).toLowerCase(Locale.ROOT);
+                    default -> message.substring(0, 1);
+                })
+                .collect(Collectors.joining());
+    }
+
+    private String getLastTimeOfDay() {
+        List<String> messages = reader.getMessages();
+        long timeOfDayNs = ISO_8859_1.encode(messages.get(messages.size() - 1)).getLong(3);
+        return LocalTime.ofNanoOfDay(timeOfDayNs).withNano(0).toString();
+    }
+}

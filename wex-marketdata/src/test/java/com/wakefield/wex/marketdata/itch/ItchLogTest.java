@@ -1,0 +1,126 @@
+package com.wakefield.wex.marketdata.itch;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A log that is larger than its cache. Each packet's payload starts with its sequence number. */
+class ItchLogTest implements ItchFeed.StorageListener {
+    private static final int PAYLOAD_LENGTH = 1_000;
+    private static final int PACKETS_PER_BLOCK = 65;
+    private static final ItchBlocks FORMAT = new ItchBlocks(new ClusterDay(7, 1, 20270108), 0);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess process = simulation.startProcess("publisher");
+    private final SimulatedDisk disk = process.getHost().getDisk("data");
+    private final ItchLog log = new ItchLog(process.getLoop(), disk, "publisher", FORMAT, ItchLog.Position.START, this);
+    private final List<RuntimeException> failures = new ArrayList<>();
+    private boolean backlogged;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 65, 66, 67, 1_234, 2_925, 2_926, 19_499, 19_501})
+    void shouldReadFromAnySequenceWhileBlocksLeaveTheCache(long firstSequence) {
+        appendBlocks(300);
+        PacketCursor cursor = log.openCursor(firstSequence);
+        long sequence = readPackets(cursor, firstSequence, 1);
+
+        appendBlocks(300);
+
+        assertThat(readPackets(cursor, sequence, 1_000)).isEqualTo(log.getNextSequence());
+    }
+
+    @Test
+    void shouldReportABacklogUntilASlowDiskCatchesUp() {
+        disk.setLatencyNs(SECONDS.toNanos(10));
+        appendBlocks(500);
+        assertThat(backlogged).isFalse();
+
+        appendBlocks(20);
+        assertThat(backlogged).isTrue();
+        assertThat(readPackets(log.openCursor(1), 1, 600)).isEqualTo(log.getNextSequence());
+
+        disk.setLatencyNs(0);
+        simulation.runFor(Duration.ofSeconds(11));
+        assertThat(backlogged).isFalse();
+    }
+
+    @Test
+    void shouldNotServeAnIntactBlockAtTheWrongIndex() {
+        appendBlocks(300);
+        try (DiskFile file = disk.open(ItchLog.FILE_NAME)) {
+            ByteBuffer block = ByteBuffer.allocate(ItchBlocks.BLOCK_LENGTH);
+            file.read(block, 9L * ItchBlocks.BLOCK_LENGTH);
+            file.write(block.flip(), 5L * ItchBlocks.BLOCK_LENGTH);
+        }
+
+        assertThatExceptionOfType(PacketCursor.UnavailableException.class)
+                .isThrownBy(() -> readPackets(log.openCursor(1), 1, 100));
+        assertThat(failures).singleElement().asString().contains("block 5 of itch.log does not have sequence number");
+    }
+
+    @Test
+    void shouldRefuseToResumeTheFileOfAnotherClusterDayOrPartition() {
+        appendBlocks(2);
+        ItchLog.Position position = log.flush();
+        simulation.runFor(Duration.ofMillis(10));
+        ItchLog.requirePosition(disk, FORMAT, position);
+
+        assertThat(List.of(
+                        new ItchBlocks(new ClusterDay(8, 1, 20270108), 0),
+                        new ItchBlocks(new ClusterDay(7, 2, 20270108), 0),
+                        new ItchBlocks(FORMAT.day(), 1)))
+                .allSatisfy(format -> assertThatExceptionOfType(UncheckedIOException.class)
+                        .isThrownBy(() -> ItchLog.requirePosition(disk, format, position)));
+    }
+
+    @Override
+    public void onBacklogChange(boolean newBacklogged) {
+        backlogged = newBacklogged;
+    }
+
+    @Override
+    public void onReadFailure(RuntimeException failure) {
+        failures.add(failure);
+    }
+
+    private void appendBlocks(int blockCount) {
+        for (int index = 0; index < blockCount * PACKETS_PER_BLOCK; index++) {
+            long sequence = log.getNextSequence();
+            SoupPackets.startPacket(log, SoupPackets.SEQUENCED_DATA, PAYLOAD_LENGTH)
+                    .putLong(sequence)
+                    .put(new byte[PAYLOAD_LENGTH - Long.BYTES]);
+            if (index % PACKETS_PER_BLOCK == 0) {
+                simulation.runFor(Duration.ofMillis(1));
+            }
+        }
+    }
+
+    /** Verifies the packets of {@code readCount} reads, and returns the sequence number after them. */
+    private long readPackets(PacketCursor cursor, long firstSequence, int readCount) {
+        long sequence = firstSequence;
+        for (int index = 0; index < readCount; index++) {
+            ByteBuffer packets = cursor.readBytes();
+            for (int offset = packets.position();
+                    offset < packets.limit();
+                    offset += SoupPackets.getPacketLength(packets, offset)) {
+                assertThat(packets.getLong(offset + SoupPackets.HEADER_LENGTH)).isEqualTo(sequence++);
+            }
+            simulation.runFor(Duration.ofMillis(2));
+        }
+        return sequence;
+    }
+}
