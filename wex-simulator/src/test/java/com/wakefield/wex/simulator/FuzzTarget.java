@@ -2,6 +2,7 @@ package com.wakefield.wex.simulator;
 
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.Frames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,16 @@ interface FuzzTarget extends AutoCloseable {
         for (Service service : ProbedExchange.SERVICES) {
             factories.put(EnumNames.format(service), () -> new PortFuzzTarget(service));
         }
+        factories.put("websocket-tls", WebSocketTlsFuzzTarget::new);
+        factories.put("admin", AdminFuzzTarget::new);
         factories.put("order-client", ClientFuzzTarget::createForTradingSession);
         factories.put("feed-client", ClientFuzzTarget::createForFeedClient);
         return factories;
+    }
+
+    /** Returns {@code bytes} after a first byte that tells a target how to send them. */
+    static byte[] createSeed(int flags, byte[] bytes) {
+        return Frames.concatenate(List.of(new byte[] {(byte) flags}, bytes));
     }
 
     List<byte[]> createSeeds();

@@ -39,18 +39,18 @@ final class PortFuzzTarget implements FuzzTarget {
     public List<byte[]> createSeeds() {
         byte[] messages = Frames.concatenate(SampleMessages.createClientMessages(service));
         List<byte[]> seeds = new ArrayList<>();
-        seeds.add(createSeed(0, probed.encodeLogin(service)));
-        seeds.add(createSeed(AUTHENTICATE_FLAG, messages));
+        seeds.add(FuzzTarget.createSeed(0, probed.encodeLogin(service)));
+        seeds.add(FuzzTarget.createSeed(AUTHENTICATE_FLAG, messages));
         switch (service) {
             case ORDER ->
-                seeds.add(createSeed(
+                seeds.add(FuzzTarget.createSeed(
                         AUTHENTICATE_FLAG, Frames.encode(new ResumeStreamEncoder(), resume -> resume.session(2))));
             case LINK ->
-                seeds.add(createSeed(
+                seeds.add(FuzzTarget.createSeed(
                         AUTHENTICATE_FLAG,
                         Frames.encode(new SubscribeJournalEncoder(), subscribe -> subscribe.epoch(1))));
             case WEBSOCKET ->
-                seeds.add(createSeed(
+                seeds.add(FuzzTarget.createSeed(
                         AUTHENTICATE_FLAG | TEXT_LINES_FLAG,
                         String.join("\n", SampleMessages.createJsonRequests()).getBytes(ISO_8859_1)));
             default -> {}
@@ -88,10 +88,6 @@ final class PortFuzzTarget implements FuzzTarget {
                 finished.exchange.verify();
             }
         }
-    }
-
-    private static byte[] createSeed(int flags, byte[] bytes) {
-        return Frames.concatenate(List.of(new byte[] {(byte) flags}, bytes));
     }
 
     private boolean isInternalPort() {
