@@ -1,4 +1,5 @@
 # For "promtool test rules". Each test has one node or partition that must raise the alert, and one that must not.
+# These tests cover thresholds and messages. AlertsIT checks that real nodes export every input series with these labels.
 rule_files:
   - ../../main/dist/share/prometheus/alerts.yml
 tests:
@@ -62,8 +63,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'wex_inputs_total{kind="gateway", partition="0"}', values: '9x20' }
-      - { series: 'wex_inputs_total{kind="gateway", partition="1"}', values: '9x20' }
+      - { series: 'wex_configured_nodes{group_kind="replica", group="0"}', values: '3x20' }
+      - { series: 'wex_configured_nodes{group_kind="replica", group="1"}', values: '3x20' }
       - { series: 'wex_journal_copies{kind="fix-gateway", partition="0"}', values: '3x20' }
       - { series: 'wex_journal_copies{kind="replica", partition="1"}', values: '2x20' }
     alert_rule_test:
@@ -97,22 +98,22 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'wex_epoch{kind="replica", partition="0", node="replica-0-0"}', values: '1x15 2+1x4' }
-      - { series: 'wex_epoch{kind="replica", partition="1", node="replica-1-0"}', values: '9x20' }
-      - { series: 'wex_epoch{kind="replica", partition="1", node="replica-1-1"}', values: '0x15 9x4' }
+      - { series: 'wex_failovers_total{kind="replica", partition="0", node="replica-0-0"}', values: '0x15 1 1 2 2 3' }
+      - { series: 'wex_failovers_total{kind="replica", partition="0", node="replica-0-1"}', values: '0x15 0 1 1 2 2' }
+      - { series: 'wex_failovers_total{kind="replica", partition="1", node="replica-1-0"}', values: '9x15 10x4' }
     alert_rule_test:
       - alertname: WexFrequentElections
         eval_time: 20m
         exp_alerts:
           - exp_labels: { severity: warning, kind: replica, partition: "0" }
-            exp_annotations: { summary: "replica set 0 had 5 elections in 10 minutes" }
+            exp_annotations: { summary: "replica set 0 had 5 failovers in 10 minutes" }
 
   - interval: 1m
     input_series:
       - { series: 'wex_busy_replies_total{partition="0"}', values: '0+100x20' }
-      - { series: 'wex_inputs_total{partition="0"}', values: '0+900x20' }
+      - { series: 'wex_answers_total{partition="0"}', values: '0+1000x20' }
       - { series: 'wex_busy_replies_total{partition="1"}', values: '0+1x20' }
-      - { series: 'wex_inputs_total{partition="1"}', values: '0+900x20' }
+      - { series: 'wex_answers_total{partition="1"}', values: '0+1000x20' }
     alert_rule_test:
       - alertname: WexBusyReplies
         eval_time: 20m
@@ -122,24 +123,24 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="partition", le="0.05"}', values: '0+900x20' }
-      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="partition", le="0.1"}', values: '0+1000x20' }
-      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="partition", le="+Inf"}', values: '0+1000x20' }
-      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-1", stage="partition", le="0.05"}', values: '0+995x20' }
-      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-1", stage="partition", le="0.1"}', values: '0+1000x20' }
-      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-1", stage="partition", le="+Inf"}', values: '0+1000x20' }
+      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="order", le="0.05"}', values: '0+900x20' }
+      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="order", le="0.1"}', values: '0+1000x20' }
+      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="order", le="+Inf"}', values: '0+1000x20' }
+      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-1", stage="order", le="0.05"}', values: '0+995x20' }
+      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-1", stage="order", le="0.1"}', values: '0+1000x20' }
+      - { series: 'wex_stage_latency_seconds_bucket{node="gateway-1", stage="order", le="+Inf"}', values: '0+1000x20' }
     alert_rule_test:
       - alertname: WexSlowAcknowledgements
         eval_time: 20m
         exp_alerts:
           - exp_labels: { severity: warning, node: gateway-0 }
-            exp_annotations: { summary: "Partitions take more than 50 ms at p99 to save the inputs of gateway-0" }
+            exp_annotations: { summary: "The members of gateway-0 wait more than 50 ms at p99 for an answer" }
 
   - interval: 1m
     input_series:
-      - { series: 'wex_role{kind="replica", partition="0"}', values: '1x20' }
+      - { series: 'wex_configured_nodes{group_kind="publisher", group="0"}', values: '3x20' }
+      - { series: 'wex_configured_nodes{group_kind="publisher", group="1"}', values: '3x20' }
       - { series: 'wex_ready{kind="publisher", partition="0"}', values: '0x20' }
-      - { series: 'wex_role{kind="replica", partition="1"}', values: '1x20' }
       - { series: 'wex_ready{kind="publisher", partition="1"}', values: '1x20' }
     alert_rule_test:
       - alertname: WexPartitionWithoutPublisher
@@ -178,9 +179,9 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'wex_role{kind="fix-gateway", partition="0"}', values: '1x5 stale' }
+      - { series: 'wex_configured_nodes{group_kind="fix-gateway", group="0"}', values: '3x20' }
+      - { series: 'wex_configured_nodes{group_kind="fix-gateway", group="1"}', values: '3x20' }
       - { series: 'wex_journal_copies{kind="replica", partition="0"}', values: '3x20' }
-      - { series: 'wex_role{kind="fix-gateway", partition="1"}', values: '1x20' }
       - { series: 'wex_journal_copies{kind="fix-gateway", partition="1"}', values: '2x20' }
     alert_rule_test:
       - alertname: WexFixShardWithoutPrimary
@@ -188,3 +189,59 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, partition: "0" }
             exp_annotations: { summary: "FIX shard 0 has no primary with a backup, so its sessions cannot trade" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="wex", instance="relay-1-0"}', values: '1x10 0x10' }
+      - { series: 'up{job="other", instance="database"}', values: '1x20' }
+    alert_rule_test:
+      - alertname: WexClusterUnreachable
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "No node answers, or Prometheus has discovered none" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'wex_member_connections{node="gateway-0"}', values: '0x20' }
+      - { series: 'wex_draining{node="gateway-0"}', values: '0x10 1x10' }
+    alert_rule_test:
+      - alertname: WexNoGateway
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "No gateway accepts members, so nobody can trade or cancel" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'wex_configured_nodes{group_kind="relay", group="1"}', values: '3x20' }
+      - { series: 'wex_configured_nodes{group_kind="relay", group="2"}', values: '3x20' }
+      - { series: 'wex_feed_connections{kind="relay", node="relay-1-0", tier="1"}', values: '0x20' }
+    alert_rule_test:
+      - alertname: WexRelayTierDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, tier: "2" }
+            exp_annotations: { summary: "No relay of tier 2 accepts connections, so subscribers get no books" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'wex_background_failures_total{node="replica-0-0", task="compression"}', values: '0x17 1 2 3' }
+      - { series: 'wex_background_failures_total{node="replica-0-1", task="compression"}', values: '0x5 4x14' }
+    alert_rule_test:
+      - alertname: WexBackgroundWorkFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: replica-0-0, task: compression }
+            exp_annotations: { summary: "The background compression of replica-0-0 has failed in the last 5 minutes" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'wex_reference_data_differences{partition="0"}', values: '2x20' }
+      - { series: 'wex_reference_data_differences{partition="1"}', values: '0x20' }
+    alert_rule_test:
+      - alertname: WexReferenceDataDiffers
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, partition: "0" }
+            exp_annotations: { summary: "The matcher of partition 0 differs from the cluster's files in 2 items" }

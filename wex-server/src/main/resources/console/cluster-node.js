@@ -1,51 +1,59 @@
-/** A role change causes an extra sample, which may follow the previous one too closely to give a rate. */
-const MIN_RATE_WINDOW_MS = 500;
+import { getNowMs } from "./clock.js";
+import { SampleWindow } from "./sample-window.js";
+
+/** @import { DayEvents } from "./day-events.js" */
+
+/** The states that an operator has asked for. */
+const PLANNED_STATES = new Set(["drained", "stopped", "starting"]);
 
 /** The latest known state of one node. */
 export class ClusterNode {
   /** @type {SampleEvent | undefined} undefined while the node is down, and before its first event */
   sample;
   downCause = "";
-  /** @type {SampleEvent | undefined} */
-  #windowStart;
-  /** @type {[start: SampleEvent, end: SampleEvent] | undefined} */
-  #rateWindow;
+  window = new SampleWindow();
+  #dayEvents;
 
-  /** @param {NodeConfig} config */
-  constructor(config) {
+  /**
+   * @param {NodeConfig} config
+   * @param {DayEvents} dayEvents
+   */
+  constructor(config, dayEvents) {
     this.config = config;
+    this.#dayEvents = dayEvents;
   }
 
   /** @param {SampleEvent | DownEvent} event */
   applyEvent(event) {
     this.sample = event.type === "sample" ? event : undefined;
     this.downCause = event.type === "down" ? event.cause : "";
-    const start = this.#windowStart;
-    if (event.type === "down" || start?.pid !== event.pid) {
-      this.#windowStart = this.sample;
-      this.#rateWindow = undefined;
-    } else if (event.monotonic_ms - start.monotonic_ms >= MIN_RATE_WINDOW_MS) {
-      this.#windowStart = event;
-      this.#rateWindow = [start, event];
+    if (event.type === "sample" && (this.config.kind === "gateway" || this.config.kind === "fix-gateway")) {
+      this.window.addSample(event, getNowMs());
     }
   }
 
-  /** @returns {string} the role of a ready node, or else "recovering", "unready", "down" or "unknown" */
+  /** @returns {string} the role of a ready node, one of the planned states, "recovering", "unready", "down" or "unknown" */
   getState() {
     if (this.sample === undefined) {
-      return this.downCause === "" ? "unknown" : "down";
+      return this.downCause === "" ? "unknown" : this.#dayEvents.explainAbsence(this.config.name);
     }
-    return this.sample.ready || this.sample.role === "recovering" ? this.sample.role : "unready";
-  }
-
-  /** @returns {boolean} whether there have been two samples to derive rates from */
-  hasRates() {
-    return this.#rateWindow !== undefined;
+    if (this.sample.ready) {
+      return this.sample.role;
+    }
+    if (this.getValue("draining")) {
+      return "drained";
+    }
+    return this.sample.role === "recovering" ? "recovering" : "unready";
   }
 
   /** @returns {boolean} */
   isReady() {
     return this.sample?.ready ?? false;
+  }
+
+  /** @returns {boolean} whether the node is out of service on purpose */
+  isInMaintenance() {
+    return PLANNED_STATES.has(this.getState());
   }
 
   /**
@@ -66,18 +74,13 @@ export class ClusterNode {
   }
 
   /**
-   * @param {string} counter
+   * @param {string} counter of a gateway or FIX gateway
    * @param {string | number} label
-   * @returns {number} the increase per second, or 0 if it is unknown
+   * @param {import("./sample-window.js").TimeRange} range
+   * @returns {number | undefined} the increase per second
    */
-  getRate(counter, label) {
-    const [start, end] = this.#rateWindow ?? [];
-    const startValue = start?.metrics[counter]?.[label];
-    const endValue = end?.metrics[counter]?.[label];
-    if (!start || !end || startValue === undefined || endValue === undefined || endValue < startValue) {
-      return 0;
-    }
-    return (1000 * (endValue - startValue)) / (end.monotonic_ms - start.monotonic_ms);
+  getRate(counter, label, range) {
+    return this.window.getRate(counter, label, range, this.downCause !== "");
   }
 
   /**

@@ -1,34 +1,39 @@
+import { getNowMs } from "./clock.js";
 import { ClusterNode } from "./cluster-node.js";
+import { DayEvents } from "./day-events.js";
+import { ReplicaSet } from "./replica-set.js";
 
-/** @typedef {{timeMs: number, state: string, text: string}} Change */
+/** @import { TimeRange } from "./sample-window.js" */
 
-const MAX_CHANGE_COUNT = 200;
+/** The window of rates. */
+export const SHORT_WINDOW_MS = 2000;
+/** Every node's samples cover the time up to this long ago. */
+const SAMPLE_INTERVAL_MS = 1000;
 
-/** The state of all nodes, and the figures that combine several of them. */
+/** The state of all nodes as one event stream has reported it. */
 export class Cluster {
   /** @type {TopologyEvent | undefined} */
   topology;
   /** @type {Map<string, ClusterNode>} */
   nodesByName = new Map();
-  /** @type {ClusterNode[][]} by partition, in the order of the cluster file */
-  replicaSets = [];
-  /** @type {Change[]} newest first */
-  changes = [];
+  /** @type {ReplicaSet[]} */
+  partitions = [];
+  /** @type {ReplicaSet[]} */
+  fixShards = [];
+  dayEvents = new DayEvents();
 
   /** @param {TopologyEvent} topology */
   applyTopology(topology) {
     const previousNodes = this.nodesByName;
     this.topology = topology;
     this.nodesByName = new Map();
-    this.replicaSets = [];
     for (const config of topology.nodes) {
-      const node = previousNodes.get(config.name) ?? new ClusterNode(config);
+      const node = previousNodes.get(config.name) ?? new ClusterNode(config, this.dayEvents);
       node.config = config;
       this.nodesByName.set(config.name, node);
-      if (config.kind === "replica") {
-        this.replicaSets[config.partition] = [...(this.replicaSets[config.partition] ?? []), node];
-      }
     }
+    this.partitions = this.getGroups("replica").map((nodes, index) => new ReplicaSet(index, nodes, this.dayEvents));
+    this.fixShards = this.getGroups("fix-gateway").map((nodes, index) => new ReplicaSet(index, nodes, this.dayEvents));
   }
 
   /**
@@ -37,17 +42,14 @@ export class Cluster {
    */
   applyNodeEvent(event) {
     const node = this.nodesByName.get(event.name);
-    if (node === undefined) {
-      return false;
-    }
-    const previousState = node.getState();
-    node.applyEvent(event);
-    const state = node.getState();
-    if (state !== previousState && (previousState !== "unknown" || !node.isReady())) {
-      const change = { timeMs: Date.now(), state, text: describeState(node) };
-      this.changes = [change, ...this.changes].slice(0, MAX_CHANGE_COUNT);
-    }
-    return state !== previousState;
+    const previousState = node?.getState();
+    node?.applyEvent(event);
+    return node?.getState() !== previousState;
+  }
+
+  /** @returns {boolean} whether every node has sent a sample or is known to be down */
+  isComplete() {
+    return this.topology !== undefined && [...this.nodesByName.values()].every((node) => node.getState() !== "unknown");
   }
 
   /**
@@ -59,55 +61,56 @@ export class Cluster {
   }
 
   /**
-   * A frozen primary's last sample still claims the role, so only the highest epoch counts.
-   *
-   * @param {number} partition
-   * @returns {ClusterNode | undefined}
+   * @param {NodeConfig["kind"]} kind
+   * @returns {ClusterNode[][]} by ascending partition, shard or tier
    */
-  findPrimary(partition) {
-    const replicas = this.replicaSets[partition] ?? [];
-    const epoch = Math.max(...replicas.map((replica) => replica.getValue("epoch") ?? 0));
-    return replicas.find((replica) => replica.sample?.role === "primary" && replica.getValue("epoch") === epoch);
+  getGroups(kind) {
+    const nodes = this.getNodes(kind);
+    const groups = [...new Set(nodes.map((node) => node.config.group))].sort((left, right) => left - right);
+    return groups.map((group) => nodes.filter((node) => node.config.group === group));
   }
 
   /** @returns {ClusterNode[]} one ready publisher for each partition that has one */
   getCurrentPublishers() {
-    const publishers = this.getNodes("publisher").filter((node) => node.isReady());
-    return [...new Map(publishers.map((node) => [node.config.partition, node])).values()];
+    return this.getGroups("publisher").flatMap((nodes) => nodes.find((node) => node.isReady()) ?? []);
   }
 
   /** @returns {ClusterNode[][]} the publishers, then each tier of relays */
   getFeedTiers() {
-    const nodes = this.getNodes("publisher", "relay");
-    const tiers = [...new Set(nodes.map((node) => node.config.tier))].sort((left, right) => left - right);
-    return tiers.map((tier) => nodes.filter((node) => node.config.tier === tier));
+    return [this.getNodes("publisher"), ...this.getGroups("relay")].filter((nodes) => nodes.length > 0);
   }
 
-  /**
-   * @param {string} counter a gateway's counter with a partition label
-   * @returns {number[]} by partition, the rate over all gateways
-   */
-  getPartitionRates(counter) {
-    const gateways = this.getNodes("gateway");
-    return this.replicaSets.map((_, partition) => sumValues(gateways.map((node) => node.getRate(counter, partition))));
+  /** @returns {string[]} sorted */
+  getHaltedSymbols() {
+    return this.partitions.flatMap((partition) => partition.getStateLabels("symbol_halted")).sort();
   }
+}
+
+/**
+ * @param {number} durationMs
+ * @returns {TimeRange} the latest one for which all nodes' rates are known
+ */
+export function getLatestRange(durationMs) {
+  const endMs = getNowMs() - SAMPLE_INTERVAL_MS;
+  return { startMs: endMs - durationMs, endMs };
 }
 
 /**
  * @param {(number | undefined)[]} values
- * @returns {number}
+ * @returns {number | undefined} the sum of the known values, unless none is known
  */
 export function sumValues(values) {
-  return values.map((value) => value ?? 0).reduce((sum, value) => sum + value, 0);
+  const known = values.filter((value) => value !== undefined);
+  return known.length === 0 ? undefined : known.reduce((sum, value) => sum + value);
 }
 
 /**
- * @param {ClusterNode} node
- * @returns {string}
+ * @param {ClusterNode[]} nodes
+ * @param {string} counter
+ * @param {string | number} label
+ * @param {TimeRange} range
+ * @returns {number | undefined}
  */
-export function describeState(node) {
-  const state = node.getState();
-  const epoch = state === "primary" ? node.getValue("epoch") : undefined;
-  const text = `${node.config.name} is ${state}${epoch === undefined ? "" : ` in epoch ${epoch}`}`;
-  return state === "down" ? `${text}: ${node.downCause}` : text;
+export function sumRates(nodes, counter, label, range) {
+  return sumValues(nodes.map((node) => node.getRate(counter, label, range)));
 }

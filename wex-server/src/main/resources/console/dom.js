@@ -2,6 +2,7 @@
 
 /** @typedef {Record<string, string | number>} Attributes */
 
+const DEFAULT_WIDTH = 300;
 const SVG_TAGS = new Set(["svg", "g", "path", "line", "circle", "text", "title"]);
 
 /**
@@ -31,6 +32,16 @@ export function getElement(id) {
     throw new Error(`the page has no element with id ${id}`);
   }
   return element;
+}
+
+/**
+ * Drawings use one unit per pixel, so that their text has the same size on every screen.
+ *
+ * @param {string} selector
+ * @returns {number} the width of the first match in pixels
+ */
+export function getContentWidth(selector) {
+  return Math.round(document.querySelector(selector)?.getBoundingClientRect().width || DEFAULT_WIDTH);
 }
 
 /**
@@ -70,7 +81,8 @@ function updateChildren(parent, children) {
  */
 function updateElement(target, source) {
   for (const name of new Set([...target.getAttributeNames(), ...source.getAttributeNames()])) {
-    const value = source.getAttribute(name);
+    // The user, not the page, opens and closes a details element.
+    const value = (name === "open" ? target : source).getAttribute(name);
     if (value === null) {
       target.removeAttribute(name);
     } else if (value !== target.getAttribute(name)) {

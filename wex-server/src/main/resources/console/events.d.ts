@@ -1,11 +1,20 @@
 // The events that a node's /events stream sends to the page.
 
+/** The first event of a stream. All state follows, so the page discards what it had. */
+interface HelloEvent {
+  type: "hello";
+  version: number;
+  server: string;
+  time_ms: number;
+}
+
 interface NodeConfig {
   name: string;
   kind: "replica" | "gateway" | "fix-gateway" | "publisher" | "relay";
   host: string;
-  partition: number;
-  tier: number;
+  /** The partition, FIX shard or tier. */
+  group: number;
+  console_url: string;
   feed_endpoint: string;
 }
 
@@ -13,8 +22,10 @@ interface TopologyEvent {
   type: "topology";
   version: number;
   trading_day: number;
-  console_urls: string[];
+  time_zone: string;
   nodes: NodeConfig[];
+  /** By partition, the heaviest first. */
+  symbols: string[][];
 }
 
 interface StageLatency {
@@ -34,12 +45,25 @@ interface SampleEvent {
   metrics: Record<string, Record<string, number>>;
   /** By stage, for the time since the previous sample. */
   latencies: Record<string, StageLatency>;
+  /** The requests answered since the previous sample, by their latency in microseconds. */
+  order_latency_counts: Record<string, number>;
 }
 
 interface DownEvent {
   type: "down";
   name: string;
   cause: string;
+}
+
+/** An entry of the day's history. The stream sends them in any order. */
+interface DayEvent {
+  type: "event";
+  id: string;
+  time_ms: number;
+  kind: string;
+  cause: "planned" | "unplanned" | "routine";
+  node: string;
+  text: string;
 }
 
 type BookLevel = [price: string, quantity: number, orderCount: number];
@@ -63,4 +87,4 @@ interface BookErrorEvent {
   message: string;
 }
 
-type ConsoleEvent = TopologyEvent | SampleEvent | DownEvent | BookEvent | BookErrorEvent;
+type ConsoleEvent = HelloEvent | TopologyEvent | SampleEvent | DownEvent | DayEvent | BookEvent | BookErrorEvent;

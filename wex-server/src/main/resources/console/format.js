@@ -1,7 +1,7 @@
 const NO_VALUE = "–";
 const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
-const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const SHARE_FORMAT = new Intl.NumberFormat("en-US", { style: "percent", maximumSignificantDigits: 2 });
 
 /**
  * @param {number | undefined} count
@@ -36,11 +36,20 @@ export function formatBytes(byteCount) {
 }
 
 /**
- * @param {number} timeMs since 1970
- * @returns {string} the time of day in the browser's time zone
+ * @param {number | undefined} share from 0 to 1
+ * @returns {string}
  */
-export function formatTime(timeMs) {
-  return TIME_FORMAT.format(timeMs);
+export function formatShare(share) {
+  return share === undefined ? NO_VALUE : SHARE_FORMAT.format(share);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun in the singular
+ * @returns {string} such as "2 symbols"
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 /**

@@ -1,55 +1,101 @@
 // Reads the event stream of the node that served this page, and redraws the page from the resulting state.
 
+import { BookPanel } from "./book.js";
+import { getNowMs, setTimeZone, synchronizeClock } from "./clock.js";
 import { Cluster } from "./cluster.js";
-import { createElement, getElement, renderContent } from "./dom.js";
-import { formatTime } from "./format.js";
-import { BookPanel, createHotSymbols } from "./market.js";
-import { createGateways, createPartitions } from "./order-path.js";
-import { createCharts, createFigures, createStatus, extendHistory } from "./overview.js";
+import { createConnectionWarning } from "./connection-warning.js";
+import { getContentWidth, getElement, renderContent } from "./dom.js";
+import { createGateways, createReplicaSets } from "./order-path.js";
+import { createCharts, createFigures, extendHistory } from "./overview.js";
 import { createRelayTree } from "./relay-tree.js";
+import { createStatus } from "./status.js";
+import { createHaltedSymbols, createHotSymbols } from "./symbols.js";
 
-const EVENTS_VERSION = 1;
+const EVENTS_VERSION = 2;
 const RENDER_DELAY_MS = 100;
 const TICK_INTERVAL_MS = 1000;
 /** The serving node sends at least its own sample every second. */
 const SILENCE_TIMEOUT_MS = 3000;
-const MAX_OTHER_CONSOLE_COUNT = 3;
 
-const cluster = new Cluster();
+let cluster = new Cluster();
 let bookPanel = new BookPanel();
 /** @type {import("./overview.js").Totals[]} */
 let history = [];
 /** @type {EventSource | undefined} */
 let source;
-let lastActivityMs = 0;
+let serverName = "";
+let lastEventMs = 0;
+let lastAttemptMs = 0;
+/** @type {number | undefined} */
+let renderedEventCount;
 let isDisconnected = false;
 let isRenderScheduled = false;
 
 /** The fragment holds the stream's parameters, so a link to the page keeps its symbol. */
 function openStream() {
   source?.close();
-  lastActivityMs = performance.now();
+  lastAttemptMs = getNowMs();
   source = new EventSource(`events?${new URLSearchParams(location.hash.slice(1))}`);
   source.onerror = () => setDisconnected(true);
   source.onmessage = (message) => {
-    lastActivityMs = performance.now();
     applyEvent(JSON.parse(message.data));
-    setDisconnected(false);
+    lastEventMs = getNowMs();
   };
 }
 
 /** @param {ConsoleEvent} event */
 function applyEvent(event) {
-  if (event.type === "topology" && event.version !== EVENTS_VERSION) {
-    location.reload();
-  } else if (event.type === "topology") {
-    cluster.applyTopology(event);
-  } else if (event.type === "book" || event.type === "book_error") {
-    bookPanel.applyEvent(event);
-    renderContent("book", bookPanel.createContent());
-  } else if (cluster.applyNodeEvent(event)) {
-    scheduleRender();
+  switch (event.type) {
+    case "hello":
+      applyHello(event);
+      break;
+    case "topology":
+      applyTopology(event);
+      break;
+    case "event":
+      cluster.dayEvents.addEvent(event);
+      scheduleRender();
+      break;
+    case "book":
+    case "book_error":
+      bookPanel.applyEvent(event);
+      renderContent("book", bookPanel.createContent(cluster));
+      break;
+    default:
+      if (cluster.applyNodeEvent(event)) {
+        scheduleRender();
+      }
   }
+}
+
+/**
+ * After a disconnection, anything may have happened, even a new trading day. So only the charts' past is kept.
+ *
+ * @param {HelloEvent} hello
+ */
+function applyHello(hello) {
+  if (isDisconnected) {
+    cluster = new Cluster();
+  }
+  cluster.dayEvents.clear();
+  bookPanel = new BookPanel();
+  renderedEventCount = undefined;
+  serverName = hello.server;
+  synchronizeClock(hello.time_ms);
+  lastAttemptMs = getNowMs();
+}
+
+/** @param {TopologyEvent} topology */
+function applyTopology(topology) {
+  if (topology.version !== EVENTS_VERSION) {
+    source?.close();
+    location.reload();
+    return;
+  }
+  setTimeZone(topology.time_zone);
+  cluster.applyTopology(topology);
+  renderPage();
+  setDisconnected(false);
 }
 
 /** @param {boolean} disconnected */
@@ -57,59 +103,46 @@ function setDisconnected(disconnected) {
   if (disconnected !== isDisconnected) {
     isDisconnected = disconnected;
     document.body.classList.toggle("disconnected", disconnected);
-    renderContent("connection", disconnected ? createConnectionWarning() : []);
+    renderContent("connection", disconnected ? [createConnectionWarning(cluster, serverName, lastEventMs)] : []);
   }
 }
 
 /** Drawing a large cluster is slow, so it happens once per tick and after a node's state changes, not per sample. */
 function scheduleRender() {
-  if (!isRenderScheduled && cluster.topology !== undefined) {
+  if (!isRenderScheduled) {
     isRenderScheduled = true;
-    setTimeout(renderPage, RENDER_DELAY_MS);
+    setTimeout(() => {
+      isRenderScheduled = false;
+      if (cluster.topology !== undefined) {
+        (isDisconnected ? renderDrawings : renderPage)();
+      }
+    }, RENDER_DELAY_MS);
   }
 }
 
 function renderPage() {
-  isRenderScheduled = false;
   renderContent("status", createStatus(cluster));
   renderContent("figures", createFigures(cluster));
   renderContent("gateways", createGateways(cluster));
-  renderContent("partitions", createPartitions(cluster));
-  renderContent("charts", createCharts(cluster, history));
-  renderContent("relay-tree", [createRelayTree(cluster)]);
-  renderContent("changes", cluster.changes.map(createChange));
+  renderContent("partitions", createReplicaSets(cluster));
+  renderDrawings();
+  renderContent("halted-symbols", createHaltedSymbols(cluster));
   renderContent("hot-symbols", createHotSymbols(cluster));
-  renderContent("book", bookPanel.createContent());
+  renderContent("book", bookPanel.createContent(cluster));
+  if (renderedEventCount !== cluster.dayEvents.getCount()) {
+    renderedEventCount = cluster.dayEvents.getCount();
+    renderContent("day-events", cluster.dayEvents.createRows());
+  }
 }
 
-/** @returns {Element[]} */
-function createConnectionWarning() {
-  const otherUrls = (cluster.topology?.console_urls ?? []).filter((url) => new URL(url).host !== location.host);
-  return [
-    createElement(
-      "span",
-      {},
-      `Lost the connection to ${location.host}; this page is out of date. Reconnecting. Other consoles:`,
-    ),
-    ...otherUrls.slice(-MAX_OTHER_CONSOLE_COUNT).map((url) => createElement("a", { href: url + location.hash }, url)),
-  ];
-}
-
-/**
- * @param {import("./cluster.js").Change} change
- * @returns {Element}
- */
-function createChange(change) {
-  return createElement(
-    "li",
-    { class: change.state },
-    createElement("time", {}, formatTime(change.timeMs)),
-    change.text,
-  );
+/** These depend on the window's width, so they are also redrawn while the rest of the page is frozen. */
+function renderDrawings() {
+  renderContent("charts", createCharts(cluster, history, getContentWidth("#charts svg")));
+  renderContent("relay-tree", [createRelayTree(cluster, getContentWidth("#relay-tree"))]);
 }
 
 function onTick() {
-  if (performance.now() - lastActivityMs > SILENCE_TIMEOUT_MS) {
+  if (getNowMs() - Math.max(lastEventMs, lastAttemptMs) > SILENCE_TIMEOUT_MS) {
     setDisconnected(true);
     openStream();
   } else if (!isDisconnected) {
@@ -126,12 +159,14 @@ function onSymbolSubmit(event) {
   form.reset();
 }
 
-function onSymbolChange() {
-  bookPanel = new BookPanel();
-  openStream();
-}
-
 getElement("symbol-form").addEventListener("submit", onSymbolSubmit);
-window.addEventListener("hashchange", onSymbolChange);
+// A row with the focus keeps its position, which a user of the mouse does not expect after a click.
+getElement("hot-symbols").addEventListener("click", (event) => {
+  if (event.detail > 0 && document.activeElement instanceof HTMLElement) {
+    document.activeElement.blur();
+  }
+});
+window.addEventListener("hashchange", openStream);
+window.addEventListener("resize", scheduleRender);
 setInterval(onTick, TICK_INTERVAL_MS);
 openStream();

@@ -1,20 +1,22 @@
-// The map of gateways and partitions.
+// The map of gateways, partitions and FIX shards.
 
-import { describeState, sumValues } from "./cluster.js";
+import { getLatestRange, SHORT_WINDOW_MS, sumRates, sumValues } from "./cluster.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatCompactCount, formatCount, formatDuration } from "./format.js";
+import { formatBytes, formatCompactCount, formatCount, formatDuration, formatQuantity } from "./format.js";
 
 /** @import { Cluster } from "./cluster.js" */
 /** @import { ClusterNode } from "./cluster-node.js" */
+/** @import { ReplicaSet } from "./replica-set.js" */
 
 const MAX_LABELED_GATEWAY_COUNT = 16;
+const SUMMARY_SYMBOL_COUNT = 4;
 
 /**
  * @param {Cluster} cluster
  * @returns {Element[]}
  */
 export function createGateways(cluster) {
-  const gateways = cluster.getNodes("gateway", "fix-gateway");
+  const gateways = cluster.getNodes("gateway");
   return gateways.map((node) => {
     const isLabeled = gateways.length <= MAX_LABELED_GATEWAY_COUNT || !node.isReady();
     const content = isLabeled ? [node.config.name, createElement("b", {}, describeGateway(node))] : [];
@@ -26,30 +28,29 @@ export function createGateways(cluster) {
  * @param {Cluster} cluster
  * @returns {Element[]}
  */
-export function createPartitions(cluster) {
-  const inputRates = cluster.getPartitionRates("inputs");
-  const busyRates = cluster.getPartitionRates("busy_replies");
-  return cluster.replicaSets.map((replicas, partition) => {
-    const primary = cluster.findPrimary(partition);
-    const condition = replicas.every((replica) => replica.isReady()) ? "healthy" : "degraded";
-    const summary = primary
-      ? `epoch ${primary.getValue("epoch")} · ${primary.getValue("journal_copies")} of 3 copies`
-      : "no primary";
-    const busyText = busyRates[partition] ? `${formatCount(busyRates[partition])} busy/s` : "";
-    return createElement(
-      "article",
-      { id: `partition-${partition}`, class: `partition ${primary ? condition : "unavailable"}` },
-      createElement(
-        "h3",
-        {},
-        `Partition ${partition}`,
-        createElement("small", {}, summary),
-        createElement("b", { class: "red" }, busyText),
-        createElement("b", {}, `${formatCount(inputRates[partition])}/s`),
-      ),
-      ...replicas.map((replica, index) => createReplica(replica, index, primary)),
-    );
+export function createReplicaSets(cluster) {
+  const gateways = cluster.getNodes("gateway");
+  const range = getLatestRange(SHORT_WINDOW_MS);
+  const partitions = cluster.partitions.map((partition) =>
+    createCard(partition, {
+      id: `partition-${partition.index}`,
+      title: `Partition ${partition.index}`,
+      rate: sumRates(gateways, "answers", partition.index, range),
+      busyRate: sumRates(gateways, "busy_replies", partition.index, range),
+      footer: createSymbolList(cluster.topology?.symbols[partition.index] ?? []),
+    }),
+  );
+  const fixShards = cluster.fixShards.map((shard) => {
+    const sessionCount = sumValues(shard.nodes.map((node) => node.getValue("fix_sessions")));
+    return createCard(shard, {
+      id: `fix-shard-${shard.index}`,
+      title: `FIX shard ${shard.index}`,
+      rate: sumRates(shard.nodes, "fix_received_messages", "", range),
+      busyRate: sumRates(shard.nodes, "fix_busy_replies", "", range),
+      footer: createElement("p", { class: "muted" }, formatQuantity(sessionCount ?? 0, "session")),
+    });
   });
+  return [...partitions, ...fixShards];
 }
 
 /**
@@ -57,7 +58,11 @@ export function createPartitions(cluster) {
  * @returns {string}
  */
 export function formatTooltip(node) {
-  return `${describeState(node)}\nhost ${node.config.host}\nfree disk ${formatBytes(node.getValue("disk_free_bytes"))}`;
+  return [
+    `${node.config.name} is ${node.getState()}${node.getState() === "down" ? `: ${node.downCause}` : ""}`,
+    `host ${node.config.host}`,
+    `free disk ${formatBytes(node.getValue("disk_free_bytes"))}`,
+  ].join("\n");
 }
 
 /**
@@ -65,8 +70,49 @@ export function formatTooltip(node) {
  * @returns {string}
  */
 function describeGateway(node) {
-  const rates = node.getSeries("inputs").map(([partition]) => node.getRate("inputs", partition));
-  return node.getState() === "up" ? `${formatCompactCount(Math.round(sumValues(rates)))}/s` : node.getState();
+  const rate = node.getRate("requests", "", getLatestRange(SHORT_WINDOW_MS));
+  return node.getState() === "up" && rate !== undefined ? `${formatCompactCount(Math.round(rate))}/s` : node.getState();
+}
+
+/**
+ * @param {ReplicaSet} set
+ * @param {{id: string, title: string, rate: number | undefined, busyRate: number | undefined, footer: Element}} card
+ * @returns {Element}
+ */
+function createCard(set, { id, title, rate, busyRate, footer }) {
+  const primary = set.findPrimary();
+  const summary = primary
+    ? `epoch ${primary.getValue("epoch")} · ${primary.getValue("journal_copies")} of 3 copies`
+    : "no primary";
+  return createElement(
+    "article",
+    { id, class: `partition ${set.getCondition()}` },
+    createElement(
+      "h3",
+      {},
+      title,
+      createElement("small", {}, summary),
+      createElement("b", { class: "red" }, busyRate ? `${formatCount(Math.ceil(busyRate))} busy/s` : ""),
+      createElement("b", {}, `${formatCount(rate)}/s`),
+    ),
+    ...set.nodes.map((node, index) => createReplica(node, index, primary)),
+    footer,
+  );
+}
+
+/**
+ * @param {string[]} symbols the heaviest first
+ * @returns {Element}
+ */
+function createSymbolList(symbols) {
+  const heaviest = symbols.slice(0, SUMMARY_SYMBOL_COUNT).join(", ");
+  const summary = `${formatQuantity(symbols.length, "symbol")}: ${heaviest}${symbols.length > SUMMARY_SYMBOL_COUNT ? ", …" : ""}`;
+  return createElement(
+    "details",
+    { class: "muted" },
+    createElement("summary", {}, summary),
+    createElement("p", {}, [...symbols].sort().join(" ")),
+  );
 }
 
 /**
@@ -77,9 +123,10 @@ function describeGateway(node) {
  */
 function createReplica(replica, index, primary) {
   const state = replica.getState() === "primary" && replica !== primary ? "superseded" : replica.getState();
+  const stage = replica.config.kind === "replica" ? "match" : "replication";
   const detail =
     replica === primary
-      ? `match ${formatDuration(replica.getLatencyUs("match", "p99_us"))}`
+      ? `${stage === "match" ? "match" : "save"} ${formatDuration(replica.getLatencyUs(stage, "p99_us"))}`
       : `lag ${formatBytes(primary?.getValue("backup_lag_bytes", index))}`;
   return createElement(
     "div",

@@ -6,25 +6,26 @@ import { formatTooltip } from "./order-path.js";
 /** @import { ClusterNode } from "./cluster-node.js" */
 /** @typedef {{node: ClusterNode, x: number, y: number, width: number}} Cell */
 
-const WIDTH = 640;
-const HEIGHT = 220;
 const MARGIN = 42;
-const MAX_ROW_LENGTH = 64;
-const ROW_HEIGHT = 10;
-const MIN_LABELED_WIDTH = 100;
+const TIER_DISTANCE = 68;
+const MIN_LABELED_WIDTH = 104;
+const LABELED_ROW_HEIGHT = 54;
+const MAX_LABELED_ROW_COUNT = 3;
+const MIN_CELL_WIDTH = 10;
 const MAX_RADIUS = 8;
 
 /**
- * Draws each tier as a row, and each relay's link to the parents that it is connected to now.
+ * Draws each tier as rows, and each relay's link to the parents that it is connected to now.
  *
  * @param {Cluster} cluster
+ * @param {number} width in pixels
  * @returns {Element}
  */
-export function createRelayTree(cluster) {
-  const cells = layOutTiers(cluster.getFeedTiers());
+export function createRelayTree(cluster, width) {
+  const cells = layOutTiers(cluster.getFeedTiers(), width);
   return createElement(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${(cells.at(-1)?.y ?? 0) + MARGIN}`, role: "img", "aria-label": "Relay tree" },
+    { viewBox: `0 0 ${width} ${(cells.at(-1)?.y ?? 0) + MARGIN}`, role: "img", "aria-label": "Relay tree" },
     createElement("path", { class: "link up", d: formatLinks(cells, true) }),
     createElement("path", { class: "link unready", d: formatLinks(cells, false) }),
     ...cells.map(createFeedNode),
@@ -33,23 +34,22 @@ export function createRelayTree(cluster) {
 
 /**
  * @param {ClusterNode[][]} tiers
+ * @param {number} totalWidth
  * @returns {Cell[]}
  */
-function layOutTiers(tiers) {
+function layOutTiers(tiers, totalWidth) {
   /** @type {Cell[]} */
   const cells = [];
   for (const nodes of tiers) {
-    const previousY = cells.at(-1)?.y;
-    const top = previousY === undefined ? MARGIN : previousY + (HEIGHT - 2 * MARGIN) / Math.min(2, tiers.length - 1);
-    const rowLength = Math.min(nodes.length, MAX_ROW_LENGTH);
-    const width = WIDTH / rowLength;
+    const top = (cells.at(-1)?.y ?? MARGIN - TIER_DISTANCE) + TIER_DISTANCE;
+    const labeledRowCount = Math.ceil(nodes.length / Math.max(1, Math.floor(totalWidth / MIN_LABELED_WIDTH)));
+    const isLabeled = labeledRowCount <= MAX_LABELED_ROW_COUNT;
+    const rowCount = isLabeled ? labeledRowCount : Math.ceil((nodes.length * MIN_CELL_WIDTH) / totalWidth);
+    const rowLength = Math.ceil(nodes.length / rowCount);
+    const width = totalWidth / rowLength;
     nodes.forEach((node, index) => {
-      cells.push({
-        node,
-        width,
-        x: ((index % rowLength) + 0.5) * width,
-        y: top + Math.floor(index / rowLength) * ROW_HEIGHT,
-      });
+      const y = top + Math.floor(index / rowLength) * (isLabeled ? LABELED_ROW_HEIGHT : MIN_CELL_WIDTH);
+      cells.push({ node, width, x: ((index % rowLength) + 0.5) * width, y });
     });
   }
   return cells;
@@ -81,7 +81,7 @@ function formatLinks(cells, isReady) {
  */
 function createFeedNode({ node, x, y, width }) {
   const detail = node.isReady()
-    ? `${formatCount(node.getValue("feed_connections"))} conn. · ${formatDuration(node.getLatencyUs("feed", "p99_us"))}`
+    ? `${formatCount(node.getValue("feed_subscribers"))} subs. · ${formatDuration(node.getLatencyUs("feed", "p99_us"))}`
     : node.getState();
   const labelY = node.config.kind === "publisher" ? y - 28 : y + 22;
   const labels = [

@@ -1,7 +1,16 @@
 # Alert rules for one wex cluster, scraped as the job "wex". docs/runbook.md says what to do about each alert.
+# A dead node's series disappear. So an outage is a group that the survivors list in wex_configured_nodes, unless one of
+# its nodes shows that it works.
 groups:
   - name: wex-nodes
     rules:
+      - alert: WexClusterUnreachable
+        expr: absent(up{job="wex"} == 1)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node answers, or Prometheus has discovered none"
+
       - alert: WexNodeDown
         expr: up{job="wex"} == 0
         for: 30s
@@ -30,6 +39,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} will fill its disk within 30 minutes at the current rate"
 
+      - alert: WexBackgroundWorkFailing
+        expr: sum by (node, task) (increase(wex_background_failures_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The background {{ $labels.task }} of {{ $labels.node }} has failed in the last 5 minutes"
+
       - alert: WexCertificateExpiresSoon
         expr: min by (service) (wex_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: { severity: warning }
@@ -38,10 +53,9 @@ groups:
 
   - name: wex-partitions
     rules:
-      # Gateways label wex_inputs_total with every partition, so this also fires when all three replicas are down.
       - alert: WexPartitionWithoutPrimary
         expr: >
-          count by (partition) (wex_inputs_total or wex_role{kind="replica"})
+          max by (partition) (label_replace(wex_configured_nodes{group_kind="replica"}, "partition", "$1", "group", "(.*)"))
           unless on (partition) wex_journal_copies{kind="replica"} >= 2
         for: 10s
         labels: { severity: critical }
@@ -50,7 +64,7 @@ groups:
 
       - alert: WexFixShardWithoutPrimary
         expr: >
-          count by (partition) (last_over_time(wex_role{kind="fix-gateway"}[1h]))
+          max by (partition) (label_replace(wex_configured_nodes{group_kind="fix-gateway"}, "partition", "$1", "group", "(.*)"))
           unless on (partition) wex_journal_copies{kind="fix-gateway"} >= 2
         for: 10s
         labels: { severity: critical }
@@ -71,39 +85,62 @@ groups:
         annotations:
           summary: "Backup {{ $labels.backup }} of {{ $labels.kind }} set {{ $labels.partition }} lags by {{ $value | humanize }}B"
 
-      # A rolling restart hands over up to three times.
-      - alert: WexFrequentElections
-        expr: max by (kind, partition) (wex_epoch) - max by (kind, partition) (wex_epoch offset 10m) > 3
+      - alert: WexReferenceDataDiffers
+        expr: max by (partition) (wex_reference_data_differences) > 0
+        for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.kind }} set {{ $labels.partition }} had {{ $value }} elections in 10 minutes"
+          summary: "The matcher of partition {{ $labels.partition }} differs from the cluster's files in {{ $value }} items"
+
+      - alert: WexFrequentElections
+        expr: round(sum by (kind, partition) (increase(wex_failovers_total[10m]))) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.kind }} set {{ $labels.partition }} had {{ $value }} failovers in 10 minutes"
 
   - name: wex-orders
     rules:
+      # A gateway that lacks one partition is not ready, but still serves the others.
+      - alert: WexNoGateway
+        expr: absent(wex_member_connections unless on (node) wex_draining == 1)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "No gateway accepts members, so nobody can trade or cancel"
+
       - alert: WexBusyReplies
-        expr: >
-          sum by (partition) (rate(wex_busy_replies_total[1m]))
-          / sum by (partition) (rate(wex_busy_replies_total[1m]) + rate(wex_inputs_total[1m])) > 0.01
+        expr: sum by (partition) (rate(wex_busy_replies_total[1m])) / sum by (partition) (rate(wex_answers_total[1m])) > 0.01
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: "Partition {{ $labels.partition }} answers {{ $value | humanizePercentage }} of requests with busy"
 
       - alert: WexSlowAcknowledgements
-        expr: histogram_quantile(0.99, sum by (node, le) (rate(wex_stage_latency_seconds_bucket{stage="partition"}[1m]))) > 0.05
+        expr: histogram_quantile(0.99, sum by (node, le) (rate(wex_stage_latency_seconds_bucket{stage="order"}[1m]))) > 0.05
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Partitions take more than 50 ms at p99 to save the inputs of {{ $labels.node }}"
+          summary: "The members of {{ $labels.node }} wait more than 50 ms at p99 for an answer"
 
   - name: wex-feeds
     rules:
       - alert: WexPartitionWithoutPublisher
-        expr: count by (partition) (wex_role{kind="replica"}) unless on (partition) wex_ready{kind="publisher"} == 1
+        expr: >
+          max by (partition) (label_replace(wex_configured_nodes{group_kind="publisher"}, "partition", "$1", "group", "(.*)"))
+          unless on (partition) wex_ready{kind="publisher"} == 1
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Partition {{ $labels.partition }} has no current publisher, so its books are stale"
+
+      - alert: WexRelayTierDown
+        expr: >
+          max by (tier) (label_replace(wex_configured_nodes{group_kind="relay"}, "tier", "$1", "group", "(.*)"))
+          unless on (tier) (wex_feed_connections{kind="relay"} unless on (node) wex_draining == 1)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "No relay of tier {{ $labels.tier }} accepts connections, so subscribers get no books"
 
       - alert: WexFeedStale
         expr: histogram_quantile(0.99, sum by (node, le) (rate(wex_stage_latency_seconds_bucket{stage="feed"}[1m]))) > 0.5

@@ -1,12 +1,19 @@
 package com.wakefield.wex.gateway;
 
 import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.StageLatencies.Stage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +34,8 @@ class MetricsTest {
 
         assertThat(collectMetrics(exchange.getGateway(0)))
                 .containsEntry("member_connections", 1.0)
+                .containsEntry("requests", 2.0)
+                .containsEntry("answers partition 0", 2.0)
                 .containsEntry("inputs partition 0", 2.0)
                 .containsEntry("inputs partition 1", 1.0)
                 .containsEntry("busy_replies partition 0", 1.0)
@@ -47,6 +56,75 @@ class MetricsTest {
 
         assertThat(collectMetrics(primary)).containsEntry("journal_copies", 2.0);
         assertThat(collectMetrics(primary).get(lagSeries)).isPositive();
+
+        exchange.runForMs(30_000);
+        assertThat(collectMetrics(primary).get(lagSeries))
+                .as("after the connection's timeout")
+                .isPositive();
+    }
+
+    @Test
+    void shouldTimeEveryRequestThatWaitsOutAStall() {
+        TestMember member = exchange.logIn(1);
+        List<SimulatedProcess> backups = exchange.getReplicas(0).stream()
+                .filter(replica -> !replica.equals(exchange.getPrimary(0)))
+                .map(exchange::getProcess)
+                .toList();
+
+        backups.forEach(SimulatedProcess::pause);
+        for (int orderId = 1; orderId <= 60; orderId++) {
+            member.getSession().cancel(orderId, ACME);
+            exchange.runForMs(1);
+        }
+        backups.forEach(SimulatedProcess::resume);
+        exchange.waitForAnswers(member);
+
+        Histogram latencies = getOrderLatencies();
+        assertThat(latencies.getTotalCount()).isEqualTo(60);
+        assertThat(NANOSECONDS.toMillis(latencies.getValueAtPercentile(50))).isBetween(28L, 36L);
+        assertThat(NANOSECONDS.toMillis(latencies.getMaxValue())).isBetween(58L, 66L);
+    }
+
+    @Test
+    void shouldCountNeitherFillsNorReplaysNorDropCopiesAsAnswers() {
+        exchange.logIn(TestExchange.DROP_COPY_SESSION);
+        TestMember member = exchange.logIn(1);
+        member.enter(1, ACME, Side.BUY, 100);
+        member.enter(2, ACME, Side.SELL, 100);
+        exchange.waitForAnswers(member);
+        member.getProcess().crash();
+
+        TestMember restarted = exchange.logIn(1);
+        exchange.waitUntil(() -> restarted.getReports().size() == 4);
+
+        assertThat(collectMetrics(exchange.getGateway(0)))
+                .containsEntry("requests", 2.0)
+                .containsEntry("answers partition 0", 2.0);
+        assertThat(getOrderLatencies().getTotalCount()).isEqualTo(2);
+    }
+
+    @Test
+    void shouldRecordAHandoverAndAFailoverAsDifferentEvents() {
+        List<Kind> kinds = new ArrayList<>();
+        exchange.getReplicas(0)
+                .forEach(replica ->
+                        exchange.getProcess(replica).getLoop().setEventRecorder((kind, text) -> kinds.add(kind)));
+        exchange.runForMs(1_000);
+
+        exchange.getNode(exchange.getPrimary(0)).startHandover();
+        exchange.runForMs(1_000);
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.runForMs(1_000);
+
+        assertThat(kinds).containsExactly(Kind.HANDOVER, Kind.FAILOVER);
+    }
+
+    private Histogram getOrderLatencies() {
+        return exchange.getProcess(exchange.getGateway(0))
+                .getLoop()
+                .getStageLatencies()
+                .getHistograms()
+                .get(Stage.ORDER);
     }
 
     private Map<String, Double> collectMetrics(NodeConfig node) {

@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.EventRecorder.Kind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -179,7 +180,7 @@ final class Election {
         if (epoch == state.getEpoch() && voter.isConnected() && voter.getConnection() == connection) {
             LOG.info("took over as the primary of epoch {}", epoch);
             cancel();
-            primaryRole.start();
+            startAsPrimary(Kind.HANDOVER);
             // The vote doubles as a follow request, which saves a round trip before the first entry is saved.
             if (state.isPrimary()) {
                 primaryRole.reconcileBackup(voter, voterEnd, false);
@@ -209,8 +210,14 @@ final class Election {
             startBallot(new Ballot(VotePhase.CONFIRM, round.nonce, true), lastVoter);
         } else {
             LOG.info("won the {} election of epoch {}", round.cold ? "cold" : "normal", state.getEpoch());
-            primaryRole.start();
+            startAsPrimary(round.cold || storage.getJournalEnd().position() == 0 ? Kind.COLD_ELECTION : Kind.FAILOVER);
         }
+    }
+
+    private void startAsPrimary(Kind kind) {
+        // Linking the + operator at its first use would delay the first entries by milliseconds.
+        loop.getEventRecorder().recordEvent(kind, "is the primary of epoch ".concat(Long.toString(state.getEpoch())));
+        primaryRole.start();
     }
 
     private boolean isVoteUnderWay() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.transport.EventRecorder;
+import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,11 +48,14 @@ public final class MaintenanceOperations {
         this.node = node;
     }
 
-    static void registerAll(OperationRegistry registry, Node node) {
+    static void registerAll(OperationRegistry registry, Node node, EventRecorder eventRecorder) {
         MaintenanceOperations operations = new MaintenanceOperations(registry, node);
         registry.register(STATE, (operator, request) -> operations.getState());
         operations.registerAction(HANDOVER, node::startHandover);
-        operations.registerAction(DRAIN, node::startDrain);
+        operations.registerAction(DRAIN, () -> {
+            eventRecorder.recordEvent(Kind.DRAIN, "is draining");
+            node.startDrain();
+        });
         operations.registerAction(RESTART, MaintenanceOperations::scheduleExit);
     }
 

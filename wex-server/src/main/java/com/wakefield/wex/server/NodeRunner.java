@@ -9,22 +9,19 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.server.console.Console;
-import com.wakefield.wex.server.http.HttpServer;
 import com.wakefield.wex.server.monitor.NodeMonitor;
-import com.wakefield.wex.server.monitor.TargetsPage;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EndpointRedirects;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -88,9 +85,8 @@ final class NodeRunner {
                 dataDirectory,
                 spinNs);
 
-        HttpServer httpServer = new HttpServer();
-        NodeMonitor monitor = new NodeMonitor(httpServer, loop, nodeConfig, dataDirectory, startConfig.tls());
-        startHttpServer(httpServer);
+        HttpServices httpServices = new HttpServices(loop, () -> version.config(), nodeConfig, dataDirectory);
+        NodeMonitor monitor = httpServices.getMonitor();
         SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
@@ -101,30 +97,21 @@ final class NodeRunner {
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
         node.registerOperations(registry);
-        MaintenanceOperations.registerAll(registry, node);
+        MaintenanceOperations.registerAll(registry, node, loop.getEventRecorder());
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
-        // The JVM skips the collection if another thread is loading a class, as the HTTP thread does for a request.
-        httpServer.getExecutor().submit(System::gc).syncUninterruptibly();
+        httpServices.collectGarbage();
         CpuAffinity affinity = pinThreads(matcherExecutor);
 
         loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
         if (!hasEnded) {
             drainNode(node);
         }
+        loop.getEventRecorder().recordEvent(Kind.STOP, hasEnded ? "has ended its trading day" : "has stopped");
 
         admin.detachLoop();
-        CloseHelper.closeAll(httpServer, loop, node, matcherExecutor, affinity);
+        CloseHelper.closeAll(httpServices, loop, node, matcherExecutor, affinity);
         affinity.restoreProcess();
-    }
-
-    private void startHttpServer(HttpServer httpServer) throws IOException {
-        httpServer.addRoute(
-                TargetsPage.PATH,
-                exchange -> TargetsPage.sendPage(exchange, version.config().nodes()));
-        Console.addRoutes(httpServer, () -> version.config(), nodeConfig);
-        httpServer.listen(
-                nodeConfig.getEndpoint(Service.HTTP), startConfig.tls().createServerContext(Service.HTTP));
     }
 
     private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {
@@ -200,6 +187,7 @@ final class NodeRunner {
 
     private void drainNode(Node node) {
         long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
+        loop.getEventRecorder().recordEvent(Kind.DRAIN, "is draining before it stops");
         node.startDrain();
         loop.runUntil(() -> node.isDrained() || loop.getNowNs() >= deadlineNs, spinNs);
         if (!node.isDrained()) {

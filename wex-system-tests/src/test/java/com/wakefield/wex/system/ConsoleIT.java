@@ -12,51 +12,82 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
-class ConsoleIT extends SystemTestBase {
+/** The console of a cluster under load. */
+class ConsoleIT extends ConsoleTestBase {
     private static final String DEMO =
             "demo --keep --work-dir work --seconds 3 --rate 500 --subscribers 0 " + TINY_CLUSTER;
 
     @Test
-    void shouldShowTheKeptDemoClusterThroughAFailoverAndTheLossOfItsServer() throws IOException {
-        try (Browser browser = new Browser(workingDirectory.resolve("profile"), reservePorts())) {
-            WexProcess demo = startWex(DEMO + allocatePorts());
-            demo.waitForExit();
-            Files.createSymbolicLink(workingDirectory.resolve("D"), Path.of(findInOutput(demo, "stop --dir (.+)")));
-            startWex("load --dir D --output O --profile steady --rate 500 --seconds 600");
+    void shouldShowTheKeptDemoClusterThroughAStallAFailoverAndTheLossOfItsServer() throws IOException {
+        WexProcess demo = startWex(DEMO + allocatePorts());
+        demo.waitForExit();
+        Files.createSymbolicLink(workingDirectory.resolve("D"), Path.of(findInOutput(demo, "stop --dir (.+)")));
+        startWex("load --dir D --output O --profile steady --rate 500 --seconds 600");
 
-            browser.openPage(findInOutput(demo, "Console: +(.+)"));
+        browser.openPage(findInOutput(demo, "Console: +(.+)"));
 
-            expectTrading(browser);
-            expectSymbolSelection(browser);
-            expectFailover(browser);
-            assertThat(browser.readLog()).isEmpty();
-            expectLinkToAnotherConsole(browser);
-        }
+        expectTrading();
+        expectSymbolSelection();
+        expectTheFocusedSymbolToKeepItsRow();
+        expectAStallInTheLatencyAndTheBusyShare();
+        expectFailover();
+        assertThat(browser.readLog()).isEmpty();
+        expectLinkToAnotherConsole();
     }
 
-    private static void expectTrading(Browser browser) {
-        browser.waitForText("#status", "Market open\\s+(\\d+) of \\1 nodes ready");
+    private void expectTrading() {
+        browser.waitForText("#status", "Market open\\s+" + ALL_READY);
         browser.waitForText("#partition-0", "3 of 3 copies");
         browser.waitForText("#partition-0 .backup", "lag [\\d.]+ k?B");
         browser.waitForText("#figures", "Order messages/s\\s+[4-6]\\d\\d\\s");
-        browser.waitForText("#figures", "Save latency p99\\s+\\d.*\\s+Feed staleness p99\\s+\\d");
+        browser.waitForText("#figures", "Order latency p99\\s+\\d(?s).*Feed staleness p99\\s+\\d");
         browser.waitForText("#book h3", "ACME");
         browser.waitForText("#book .bids", "\\d+\\.\\d\\d");
-        browser.waitForText("#trades", "\\d\\d:\\d\\d:\\d\\d \\d+\\.\\d\\d");
+        browser.waitForText("#trades", "\\d\\d:\\d\\d:\\d\\d E[SD]T \\d+\\.\\d\\d");
         browser.waitForAttribute("#charts .line", "d", "^M[\\d.,]+L[\\d.,]+");
         browser.waitForAttribute("#relay-tree .link.up", "d", "^M[\\d.,]+ C");
     }
 
-    private static void expectSymbolSelection(Browser browser) {
+    private void expectSymbolSelection() {
         browser.findElement("input").sendKeys("<b>X</b>", Keys.ENTER);
         browser.waitForText("#book", "<b>X</b>: unknown symbol");
-
         browser.waitForText("#hot-symbols", "[A-Z]+\\s+\\d+");
         browser.findElement("#hot-symbols a").click();
         browser.waitForText("#book h3", "volume");
     }
 
-    private void expectFailover(Browser browser) {
+    /** At this rate, the lower ranks differ from second to second. */
+    private void expectTheFocusedSymbolToKeepItsRow() {
+        String readRanking =
+                "return [...document.querySelectorAll('#hot-symbols .name')].map((name) => name.textContent)";
+        browser.waitForText("#hot-symbols a:nth-child(6)", "[A-Z]");
+        Object focusedSymbol = browser.runScript("""
+                const row = document.querySelector("#hot-symbols a:nth-child(6)");
+                row.focus();
+                return row.firstChild.textContent;""");
+
+        for (int changeCount = 0; changeCount < 3; changeCount++) {
+            Object ranking = browser.runScript(readRanking);
+            WexProcess.waitUntil("another ranking", () -> !ranking.equals(browser.runScript(readRanking)));
+            assertThat(browser.runScript("return document.activeElement.firstChild.textContent"))
+                    .isEqualTo(focusedSymbol);
+        }
+    }
+
+    /** Cancels wait until the backups return, and new orders get busy. */
+    private void expectAStallInTheLatencyAndTheBusyShare() throws IOException {
+        List<JsonNode> backups = waitForNodes(2, hasField("role", "backup"));
+
+        sendSignal("STOP", backups);
+        browser.waitForText("#status .red", "Market unavailable");
+        browser.waitForText("#figures", "Busy replies\\s+[1-9]\\d%");
+        sendSignal("CONT", backups);
+
+        browser.waitForText("#figures", "Order latency p99\\s+[\\d.]+ s");
+        browser.waitForText("#status", ALL_READY);
+    }
+
+    private void expectFailover() {
         JsonNode primary = waitForPrimary();
 
         killNodes(List.of(primary));
@@ -64,15 +95,16 @@ class ConsoleIT extends SystemTestBase {
         browser.waitForText("#partition-0 .down", primary.get("name").asText());
         browser.waitForText("#partition-0", "2 of 3 copies");
         browser.waitForText("#partition-0 .primary", "replica-0-");
-        browser.waitForText("#changes", "is primary in epoch");
+        browser.waitForAttribute("#charts .marker.unplanned", "x1", "\\d");
     }
 
-    private void expectLinkToAnotherConsole(Browser browser) {
-        killNodes(findNodes(hasField("kind", "publisher")));
+    private void expectLinkToAnotherConsole() {
+        killNode("publisher-0-0");
 
-        browser.waitForText("#connection", "Lost the connection");
+        browser.waitForText("#connection", "Lost the connection to publisher-0-0");
+        browser.saveScreenshots("disconnected");
         browser.findElement("#connection a").click();
-        browser.waitForText("#changes", "publisher-0-0 is down");
+        browser.waitForText("#day-events", "publisher-0-0 is down");
     }
 
     private static String findInOutput(WexProcess process, String regex) {

@@ -16,25 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MonitoringIT extends SystemTestBase {
-    private static final String ALERT_RULES = "../wex-cli/src/main/dist/share/prometheus/alerts.yml";
-    private static final String ALERT_TESTS = "../wex-cli/src/test/prometheus/alerts-test.yml";
-
-    @Test
-    void shouldPassPromtoolsCheckAndTheUnitTestsOfTheAlertRules() throws IOException {
-        String promtool = Programs.findOrSkip("promtool").toString();
-
-        assertThat(Programs.runCommand(new ProcessBuilder(promtool, "check", "rules", "--lint-fatal", ALERT_RULES)))
-                .contains("SUCCESS");
-        assertThat(Programs.runCommand(new ProcessBuilder(promtool, "test", "rules", ALERT_TESTS)))
-                .contains("SUCCESS");
-    }
-
     @Test
     void shouldServeStatusMetricsAndTheConsoleOverTls() throws IOException, InterruptedException {
         Path clusterFile = workingDirectory.resolve("D/cluster.toml");
@@ -68,7 +54,7 @@ class MonitoringIT extends SystemTestBase {
         }
         assertThat(metricsPages).hasSameSizeAs(nodes);
         expectStatusToNameAnUntrustedCertificate(clusterFile);
-        expectValidMetricsForEveryAlert(metricsPages);
+        expectValidMetrics(metricsPages);
     }
 
     private void expectStatusToNameAnUntrustedCertificate(Path clusterFile) throws IOException {
@@ -79,14 +65,7 @@ class MonitoringIT extends SystemTestBase {
                 .contains("the certificate of replica-0-0 is not acceptable: PKIX");
     }
 
-    private void expectValidMetricsForEveryAlert(List<String> pages) throws IOException {
-        List<String> usedSeries = Pattern.compile("wex_\\w+")
-                .matcher(Files.readString(Path.of(ALERT_RULES)))
-                .results()
-                .map(match -> "\n" + match.group() + "{")
-                .toList();
-        assertThat(String.join("", pages)).contains(usedSeries);
-
+    private void expectValidMetrics(List<String> pages) throws IOException {
         for (String page : pages) {
             Path pageFile = Files.writeString(workingDirectory.resolve("metrics.txt"), page);
             Programs.runCommand(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -65,6 +66,13 @@ abstract class SystemTestBase {
                 .filter(option -> !options.contains(option.split(" ")[0]))
                 .collect(Collectors.joining(" "));
         runWex("cluster start --dir D " + defaults + " " + options + allocatePorts());
+    }
+
+    /** Writes the files of a small cluster in D on three loopback addresses, without starting it. */
+    void planCluster(String options) {
+        TextFiles.write(workingDirectory.resolve("hosts.txt"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n");
+        runWex("cluster plan --dir D --hosts hosts.txt --sessions 4 --set reserved_orders=1000 " + options
+                + allocatePorts());
     }
 
     WexProcess startWex(String commandLine) {
@@ -138,6 +146,12 @@ abstract class SystemTestBase {
         WexProcess.waitUntil(
                 "exit of " + pids,
                 () -> findNodes(node -> pids.contains(node.path("pid"))).isEmpty());
+    }
+
+    /** Sends the signal {@code name}, such as STOP or CONT, for which Java has no API. */
+    static void sendSignal(String name, List<JsonNode> nodes) throws IOException {
+        String pids = nodes.stream().map(node -> " " + node.get("pid").asLong()).collect(Collectors.joining());
+        Programs.runCommand(new ProcessBuilder("sh", "-c", "kill -" + name + pids));
     }
 
     static JsonNode parseJson(String text) {

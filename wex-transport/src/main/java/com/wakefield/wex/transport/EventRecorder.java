@@ -28,7 +28,7 @@ public interface EventRecorder {
         DOWN(Cause.UNPLANNED),
         /** A node that was down answers again without having restarted. */
         REACHABLE(Cause.ROUTINE),
-        /** A replica has become the primary after a start of its whole set. */
+        /** A replica has become the primary at the start of a day, or after a restart of its set. */
         COLD_ELECTION(Cause.ROUTINE),
         /** A replica has become the primary because its set had lost the previous one. */
         FAILOVER(Cause.UNPLANNED),

@@ -1,6 +1,7 @@
 package com.wakefield.wex.server.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
@@ -11,20 +12,25 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.marketdata.websocket.FeedJson;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.server.http.EventStream;
 import com.wakefield.wex.server.http.Json;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +42,14 @@ import org.slf4j.LoggerFactory;
 final class BookWatcher implements FeedListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BookWatcher.class);
     private static final Conflation CONFLATION = new Conflation(Book.MAX_DEPTH, 100);
+    private static final String WAITING = "Waiting for a relay";
 
     private final Executor httpExecutor;
-    private final ClusterConfig config;
     private final NodeConfig node;
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final Map<EventStream, Long> symbolsByPage = new HashMap<>();
+    private ClusterConfig config;
+    private List<Endpoint> relays = List.of();
     private @Nullable FeedClient client;
     private boolean closed;
 
@@ -54,6 +62,11 @@ final class BookWatcher implements FeedListener, AutoCloseable {
         thread.setUncaughtExceptionHandler(
                 (failed, failure) -> LOG.warn("the console's feed subscriber has stopped", failure));
         thread.start();
+    }
+
+    /** Follows the relays of {@code newConfig}. Call this before the first page is added. */
+    void applyConfig(ClusterConfig newConfig) {
+        loop.execute(() -> connectToRelays(newConfig));
     }
 
     /**
@@ -93,34 +106,56 @@ final class BookWatcher implements FeedListener, AutoCloseable {
                 .symbol();
     }
 
+    /** Accepts a listed symbol in any case. */
+    private String findListedSpelling(String text) {
+        List<String> matches = config.listings().stream()
+                .map(Listing::symbol)
+                .filter(text::equalsIgnoreCase)
+                .toList();
+        return matches.size() == 1 ? matches.get(0) : text;
+    }
+
     private void subscribePage(EventStream page, String symbolText) {
         try {
-            long symbol = Symbols.encode(symbolText);
-            getClient().subscribe(symbol);
-            symbolsByPage.put(page, symbol);
+            symbolsByPage.put(page, Symbols.encode(findListedSpelling(symbolText)));
         } catch (IllegalArgumentException e) {
             httpExecutor.execute(() -> page.sendEvent(formatError(String.valueOf(e.getMessage()))));
+            return;
+        }
+        subscribeSymbol(requireNonNull(symbolsByPage.get(page)));
+    }
+
+    private void subscribeSymbol(long symbol) {
+        if (client == null) {
+            sendToPages(symbol, formatError("The cluster has no relay"));
+        } else {
+            client.subscribe(symbol);
         }
     }
 
     private void unsubscribePage(EventStream page) {
         Long symbol = symbolsByPage.remove(page);
-        if (symbol != null && !symbolsByPage.containsValue(symbol)) {
-            getClient().unsubscribe(symbol);
+        if (symbol != null && client != null && !symbolsByPage.containsValue(symbol)) {
+            client.unsubscribe(symbol);
         }
     }
 
-    /** Throws an IllegalArgumentException if the cluster has no relay. */
-    private FeedClient getClient() {
-        if (client == null) {
-            FeedOptions options = new FeedOptions(
-                    new FeedTopology(config).getEdgeRelays(0),
-                    config.getNodeCredentials(node),
-                    config.tradingDay(),
-                    CONFLATION);
-            client = new FeedClient(loop, options, this);
+    private void connectToRelays(ClusterConfig newConfig) {
+        config = newConfig;
+        if (config.getNodes(NodeKind.RELAY).isEmpty()) {
+            return;
         }
-        return client;
+        List<Endpoint> newRelays = new FeedTopology(config).getEdgeRelays(0);
+        if (!newRelays.equals(relays)) {
+            relays = newRelays;
+            CloseHelper.close(client);
+            FeedOptions options =
+                    new FeedOptions(relays, config.getNodeCredentials(node), config.tradingDay(), CONFLATION);
+            client = new FeedClient(loop, options, this);
+            // The new client has no book that it could mark as stale.
+            symbolsByPage.keySet().forEach(page -> httpExecutor.execute(() -> page.sendEvent(formatError(WAITING))));
+            Set.copyOf(symbolsByPage.values()).forEach(this::subscribeSymbol);
+        }
     }
 
     private void sendToPages(long symbol, String json) {

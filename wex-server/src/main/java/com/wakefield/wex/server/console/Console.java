@@ -9,27 +9,32 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TlsSettings;
+import com.wakefield.wex.server.events.EventExchange;
+import com.wakefield.wex.server.events.EventStore;
 import com.wakefield.wex.server.http.EventStream;
 import com.wakefield.wex.server.http.EventStreams;
 import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.HttpServer;
+import com.wakefield.wex.server.http.Json;
+import com.wakefield.wex.server.http.NodeAccess;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the web console: its files, and one event stream per open page. Connections to other nodes exist only while a
- * page is open.
+ * Serves the web console: its files, and one event stream per open page. A server follows the other nodes while a page
+ * is open. A few servers follow their events all day, so that a page shows what happened before it was opened.
  *
  * <p>Nodes on the order path redirect to another node, because the garbage of following a large cluster would pause
  * them.
@@ -37,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks have no result.
 public final class Console {
     private static final long REFRESH_INTERVAL_SECONDS = 2;
+    private static final int COLLECTOR_COUNT = 3;
     private static final Pattern FILE_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
     private static final Map<String, String> CONTENT_TYPES = Map.of(
             "html", "text/html; charset=utf-8",
@@ -47,17 +53,28 @@ public final class Console {
     private record Watchers(NodeWatcher nodes, BookWatcher books) {}
 
     private final EventLoop httpExecutor;
+    private final NodeAccess access;
     private final Supplier<ClusterConfig> configSupplier;
     private final NodeConfig node;
-    private final Optional<SSLContext> sslContext;
+    private final EventStore eventStore;
+    private final EventExchange eventExchange;
     private final EventStreams pages = new EventStreams();
     private @Nullable Watchers watchers;
+    private @Nullable ClusterConfig appliedConfig;
 
-    private Console(EventLoop httpExecutor, Supplier<ClusterConfig> configSupplier, NodeConfig node) {
+    private Console(
+            EventLoop httpExecutor,
+            NodeAccess access,
+            Supplier<ClusterConfig> configSupplier,
+            NodeConfig node,
+            EventStore eventStore,
+            EventExchange eventExchange) {
         this.httpExecutor = httpExecutor;
+        this.access = access;
         this.configSupplier = configSupplier;
         this.node = node;
-        this.sslContext = configSupplier.get().tls().createClientContext(Service.HTTP);
+        this.eventStore = eventStore;
+        this.eventExchange = eventExchange;
         httpExecutor
                 .terminationFuture()
                 .addListener(future ->
@@ -65,11 +82,21 @@ public final class Console {
     }
 
     /** Adds the routes of {@code node}. {@code configSupplier} returns the current configuration on any thread. */
-    public static void addRoutes(HttpServer server, Supplier<ClusterConfig> configSupplier, NodeConfig node) {
+    public static void addRoutes(
+            HttpServer server,
+            NodeAccess access,
+            Supplier<ClusterConfig> configSupplier,
+            NodeConfig node,
+            EventStore eventStore,
+            EventExchange eventExchange) {
         if (selectServers(configSupplier.get().nodes()).stream().anyMatch(other -> other.kind() == node.kind())) {
+            Console console =
+                    new Console(server.getExecutor(), access, configSupplier, node, eventStore, eventExchange);
             server.addRoute("/", exchange -> sendFile(exchange, "/index.html"));
-            server.addRoute("/events", new Console(server.getExecutor(), configSupplier, node)::openPage);
+            server.addRoute("/events", console::openPage);
             server.setDefaultRoute(exchange -> sendFile(exchange, exchange.getPath()));
+            server.getExecutor()
+                    .scheduleWithFixedDelay(console::refreshConnections, 0, REFRESH_INTERVAL_SECONDS, SECONDS);
         } else {
             server.addRoute("/", exchange -> redirectToConsole(exchange, configSupplier.get()));
         }
@@ -85,6 +112,17 @@ public final class Console {
                 .filter(node -> node.ports().containsKey(Service.FEED))
                 .toList();
         return servers.isEmpty() ? nodes : servers;
+    }
+
+    /** Returns the servers that collect the cluster's events all day. They are on different hosts where possible. */
+    static List<NodeConfig> selectCollectors(List<NodeConfig> nodes) {
+        List<NodeConfig> servers = selectServers(nodes);
+        Map<String, NodeConfig> firstServersByHost = new LinkedHashMap<>();
+        servers.forEach(server -> firstServersByHost.putIfAbsent(server.host(), server));
+        return Stream.concat(firstServersByHost.values().stream(), servers.stream())
+                .distinct()
+                .limit(COLLECTOR_COUNT)
+                .toList();
     }
 
     private static void redirectToConsole(HttpExchange exchange, ClusterConfig config) {
@@ -111,28 +149,53 @@ public final class Console {
     }
 
     private void addPage(EventStream page, Optional<String> symbol) {
+        page.sendEvent(Json.formatValue(Map.of(
+                "type",
+                "hello",
+                "version",
+                Topology.VERSION,
+                "server",
+                node.name(),
+                "time_ms",
+                System.currentTimeMillis())));
         Watchers current = watchers == null ? startWatchers() : watchers;
         current.nodes().sendState(page);
+        eventStore.addReader(page);
         current.books().addPage(page, symbol);
     }
 
     private Watchers startWatchers() {
         Watchers started = new Watchers(
-                new NodeWatcher(httpExecutor, sslContext, pages),
+                new NodeWatcher(httpExecutor, access, pages),
                 new BookWatcher(httpExecutor, configSupplier.get(), node));
         watchers = started;
-        refreshWatchers(started);
+        applyConfig(configSupplier.get());
         return started;
     }
 
-    private void refreshWatchers(Watchers current) {
-        if (pages.isEmpty()) {
-            current.nodes().close();
-            current.books().close();
+    private void refreshConnections() {
+        if (watchers != null && pages.isEmpty()) {
+            watchers.nodes().close();
+            watchers.books().close();
             watchers = null;
+            appliedConfig = null;
+        }
+        ClusterConfig config = configSupplier.get();
+        if (!config.equals(appliedConfig)) {
+            applyConfig(config);
+        }
+    }
+
+    private void applyConfig(ClusterConfig config) {
+        appliedConfig = config;
+        if (watchers != null) {
+            watchers.nodes().applyConfig(config);
+            watchers.books().applyConfig(config);
+        }
+        if (watchers != null || selectCollectors(config.nodes()).contains(node)) {
+            eventExchange.collectFrom(config);
         } else {
-            current.nodes().applyConfig(configSupplier.get());
-            httpExecutor.schedule(() -> refreshWatchers(current), REFRESH_INTERVAL_SECONDS, SECONDS);
+            eventExchange.stopCollecting();
         }
     }
 }

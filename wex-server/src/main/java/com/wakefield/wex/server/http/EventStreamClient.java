@@ -2,7 +2,9 @@ package com.wakefield.wex.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.system.HostResolver;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -26,10 +28,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -42,29 +42,33 @@ public final class EventStreamClient implements AutoCloseable {
     private static final int SILENCE_TIMEOUT_MS = 3_000;
     private static final long RECONNECT_DELAY_MS = 500;
     private static final int MAX_EVENT_BYTES = 1 << 20;
+    private static final DescriptorBudget.Share DESCRIPTORS = DescriptorBudget.PROCESS.createShare();
 
     /** Receives the stream. */
     public interface Listener {
         void onEvent(String json);
 
-        /** A connection has ended, or an attempt to connect has failed. */
-        void onFailure(String cause);
+        /**
+         * A connection has ended, or an attempt to connect has failed.
+         *
+         * @param silenceMs how long ago the failure began
+         */
+        void onFailure(String cause, long silenceMs);
     }
 
     private final EventLoop executor;
     private final Endpoint endpoint;
     private final String path;
-    private final Optional<SSLContext> sslContext;
+    private final NodeAccess access;
     private final Listener listener;
     private @Nullable Channel channel;
     private boolean closed;
 
-    public EventStreamClient(
-            EventLoop executor, Endpoint endpoint, String path, Optional<SSLContext> sslContext, Listener listener) {
+    EventStreamClient(EventLoop executor, Endpoint endpoint, String path, NodeAccess access, Listener listener) {
         this.executor = executor;
         this.endpoint = endpoint;
         this.path = path;
-        this.sslContext = sslContext;
+        this.access = access;
         this.listener = listener;
         resolveAndConnect();
     }
@@ -77,19 +81,29 @@ public final class EventStreamClient implements AutoCloseable {
         }
     }
 
-    /** A name lookup blocks, so it runs on Netty's thread for occasional tasks. */
     private void resolveAndConnect() {
-        GlobalEventExecutor.INSTANCE.submit(() -> {
-            InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
-            executor.execute(() -> connectTo(address));
-        });
+        HostResolver.SYSTEM
+                .resolveHost(endpoint.host())
+                .whenCompleteAsync(
+                        (address, failure) -> {
+                            if (failure == null) {
+                                connectTo(new InetSocketAddress(address, endpoint.port()));
+                            } else {
+                                new EventReader().failOnce("cannot resolve " + endpoint.host(), 0);
+                            }
+                        },
+                        executor);
     }
 
     private void connectTo(InetSocketAddress address) {
-        if (closed) {
+        if (isClosed()) {
             return;
         }
         EventReader reader = new EventReader();
+        if (!DESCRIPTORS.tryAcquire()) {
+            reader.failOnce("the observing node has no file descriptor left", 0);
+            return;
+        }
         ChannelFuture connecting = new Bootstrap()
                 .group(executor)
                 .channel(NioSocketChannel.class)
@@ -99,7 +113,8 @@ public final class EventStreamClient implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel created) {
                         created.pipeline().addLast(new ReadTimeoutHandler(SILENCE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
-                        sslContext.ifPresent(context -> created.pipeline().addLast(createSslHandler(context)));
+                        access.getSslContext()
+                                .ifPresent(context -> created.pipeline().addLast(createSslHandler(context)));
                         created.pipeline()
                                 .addLast(new HttpClientCodec(), new BodyReader())
                                 .addLast(new LineBasedFrameDecoder(MAX_EVENT_BYTES), reader);
@@ -108,10 +123,18 @@ public final class EventStreamClient implements AutoCloseable {
                 .connect(address);
         channel = connecting.channel();
         connecting.addListener(result -> {
-            if (!result.isSuccess()) {
-                reader.failOnce(HttpServer.describeFailure(result.cause()));
+            if (result.isSuccess()) {
+                connecting.channel().closeFuture().addListener(future -> DESCRIPTORS.release());
+            } else {
+                DESCRIPTORS.release();
+                reader.failOnce(HttpServer.describeFailure(result.cause()), 0);
             }
         });
+    }
+
+    /** A server that shuts down closes all channels, which says nothing about the other nodes. */
+    private boolean isClosed() {
+        return closed || executor.isShuttingDown();
     }
 
     private SslHandler createSslHandler(SSLContext context) {
@@ -128,14 +151,17 @@ public final class EventStreamClient implements AutoCloseable {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
-            request.headers().set("Host", endpoint);
+            request.headers().set("Host", endpoint).set(NodeAccess.HEADER, access.getAuthorization());
             context.writeAndFlush(request);
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
             if (message instanceof HttpResponse response && !response.status().equals(HttpResponseStatus.OK)) {
-                throw new IOException("GET " + path + " returned " + response.status());
+                throw new IOException(
+                        response.status().equals(HttpResponseStatus.FORBIDDEN)
+                                ? "it belongs to another trading day or cluster"
+                                : "GET " + path + " returned " + response.status());
             }
             if (message instanceof HttpContent content) {
                 context.fireChannelRead(content.content().retain());
@@ -157,22 +183,23 @@ public final class EventStreamClient implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            failOnce(
-                    failure instanceof ReadTimeoutException
-                            ? "silent for " + SILENCE_TIMEOUT_MS + " ms"
-                            : HttpServer.describeFailure(failure));
+            if (failure instanceof ReadTimeoutException) {
+                failOnce("silent for " + SILENCE_TIMEOUT_MS + " ms", SILENCE_TIMEOUT_MS);
+            } else {
+                failOnce(HttpServer.describeFailure(failure), 0);
+            }
             context.close();
         }
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            failOnce("connection closed");
+            failOnce("connection closed", 0);
         }
 
-        void failOnce(String cause) {
-            if (!failed && !closed) {
+        void failOnce(String cause, long silenceMs) {
+            if (!failed && !isClosed()) {
                 failed = true;
-                listener.onFailure(cause);
+                listener.onFailure(cause, silenceMs);
                 executor.schedule(EventStreamClient.this::resolveAndConnect, RECONNECT_DELAY_MS, TimeUnit.MILLISECONDS);
             }
         }

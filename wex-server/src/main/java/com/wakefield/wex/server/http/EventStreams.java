@@ -1,6 +1,5 @@
 package com.wakefield.wex.server.http;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The open event streams of one route. Use it on the HTTP thread. */
 public final class EventStreams {
-    /** Well below the server's connection limit, so that streams cannot lock out health checks. */
+    /** Streams are never evicted, so this keeps them from locking out health checks. */
     static final int MAX_COUNT = 100;
 
     // Sending can close a stream, which removes it during the iteration.
@@ -21,8 +20,7 @@ public final class EventStreams {
             exchange.sendText(SERVICE_UNAVAILABLE, "this node is at its limit of " + MAX_COUNT + " event streams\n");
             return Optional.empty();
         }
-        EventStream stream =
-                new EventStream(exchange.writeHead(OK, "text/event-stream").flush());
+        EventStream stream = exchange.openStream();
         streams.add(stream);
         stream.addCloseListener(() -> streams.remove(stream));
         return Optional.of(stream);

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
@@ -20,15 +21,19 @@ import java.util.Optional;
 public final class HttpExchange {
     private final Channel channel;
     private final QueryStringDecoder target;
+    private final String authorization;
+    private final Runnable onStreamOpen;
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders()
             .set("Connection", "close")
             .set("Cache-Control", "no-store")
             .set("X-Content-Type-Options", "nosniff")
             .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
 
-    HttpExchange(Channel channel, String target) {
+    HttpExchange(Channel channel, HttpRequest request, Runnable onStreamOpen) {
         this.channel = channel;
-        this.target = new QueryStringDecoder(target);
+        this.target = new QueryStringDecoder(request.uri());
+        this.authorization = request.headers().get(NodeAccess.HEADER, "");
+        this.onStreamOpen = onStreamOpen;
     }
 
     public String getPath() {
@@ -62,11 +67,25 @@ public final class HttpExchange {
                 .addListener(ChannelFutureListener.CLOSE);
     }
 
+    /** Starts a response without an end. */
+    EventStream openStream() {
+        onStreamOpen.run();
+        // A reverse proxy would otherwise hold events back until its buffer is full.
+        setHeader("X-Accel-Buffering", "no");
+        return new EventStream(
+                writeHead(HttpResponseStatus.OK, "text/event-stream").flush());
+    }
+
     /** Writes the status line and the headers, and returns the channel for the body. */
-    Channel writeHead(HttpResponseStatus status, String contentType) {
+    private Channel writeHead(HttpResponseStatus status, String contentType) {
         setHeader("Content-Type", contentType);
         channel.write(new DefaultHttpResponse(HTTP_1_1, status, responseHeaders));
         return channel;
+    }
+
+    /** Returns an empty string if the request has no such header. */
+    String getAuthorization() {
+        return authorization;
     }
 
     boolean hasValidTarget() {

@@ -1,18 +1,22 @@
 package com.wakefield.wex.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.UnauthenticatedConnections;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.DelimiterBasedFrameDecoder;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -32,11 +36,16 @@ import javax.net.ssl.SSLEngine;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose operation fails.
 public final class HttpServer implements AutoCloseable {
-    private static final int MAX_CONNECTION_COUNT = 1_024;
+    /** A reverse proxy passes on the cookies of its whole domain. */
+    static final int MAX_REQUEST_BYTES = 32 * 1024;
 
     private final EventLoop executor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http"), NioIoHandler.newFactory()).next();
-    private final ChannelGroup connections = new DefaultChannelGroup(executor);
+    private final DescriptorBudget.Share descriptors = DescriptorBudget.PROCESS.createShare();
+    /** All connections but event streams, which have their own limit. Closing bypasses TLS, which could delay it. */
+    private final UnauthenticatedConnections<Channel> evictableConnections = new UnauthenticatedConnections<>(
+            (channel, cause) -> channel.pipeline().firstContext().close());
+
     private final Map<String, Consumer<HttpExchange>> routesByPath = new HashMap<>();
     private Consumer<HttpExchange> defaultRoute = HttpExchange::sendNotFound;
 
@@ -85,17 +94,38 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel, Optional<SSLContext> sslContext) {
-        if (connections.size() >= MAX_CONNECTION_COUNT) {
+        if (!descriptors.tryAcquire()) {
             channel.close();
             return;
         }
-        connections.add(channel);
+        channel.closeFuture().addListener(future -> {
+            descriptors.release();
+            evictableConnections.remove(channel);
+        });
+        evictableConnections.add(channel);
         if (sslContext.isPresent()) {
             SSLEngine engine = sslContext.get().createSSLEngine();
             engine.setUseClientMode(false);
             channel.pipeline().addLast(new SslHandler(engine));
         }
-        channel.pipeline().addLast(new HttpServerCodec(), new RequestDispatcher(channel, this::routeExchange));
+        channel.pipeline()
+                .addLast(
+                        createRequestFramer(),
+                        new HttpServerCodec(MAX_REQUEST_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_BYTES))
+                .addLast(new RequestDispatcher(
+                        channel, this::routeExchange, () -> evictableConnections.remove(channel)));
+    }
+
+    /**
+     * Holds a request back until it is complete. Parsed headers can take twenty times as much memory as their bytes.
+     */
+    private static ChannelHandler createRequestFramer() {
+        return new DelimiterBasedFrameDecoder(
+                MAX_REQUEST_BYTES,
+                false,
+                true,
+                Unpooled.copiedBuffer("\n\r\n", US_ASCII),
+                Unpooled.copiedBuffer("\n\n", US_ASCII));
     }
 
     private void routeExchange(HttpExchange exchange) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.server.Health;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
 import java.nio.file.Path;
 
@@ -37,6 +38,11 @@ final class HealthMonitor {
     }
 
     private void sampleNode(Node node) {
+        if (node.getRole() == Node.Role.BACKUP && role != Node.Role.BACKUP) {
+            boolean wasPrimary = role == Node.Role.PRIMARY;
+            loop.getEventRecorder()
+                    .recordEvent(Kind.BACKUP, wasPrimary ? "has stepped down to a backup" : "has joined as a backup");
+        }
         role = node.getRole();
         ready = node.isReady();
         sampleTimeNs = loop.getNowNs();

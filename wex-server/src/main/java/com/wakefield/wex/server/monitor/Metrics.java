@@ -24,6 +24,12 @@ final class Metrics implements MetricSink {
         metrics.add(new Metric(name, help, false, value, List.of(labels)));
     }
 
+    Metrics copy() {
+        Metrics copy = new Metrics();
+        copy.metrics.addAll(metrics);
+        return copy;
+    }
+
     Map<String, List<Metric>> groupByName() {
         return metrics.stream().collect(Collectors.groupingBy(Metric::name, LinkedHashMap::new, Collectors.toList()));
     }

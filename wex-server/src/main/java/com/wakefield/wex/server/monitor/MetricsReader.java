@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.StageLatencies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -68,6 +69,19 @@ final class MetricsReader {
         }
         callbacks.add(callback);
         startCollecting();
+    }
+
+    /** Reads on the calling thread, which must be that of the ended loop, and waits for {@code callback}. */
+    void readFinalMetrics(Consumer<Metrics> callback) {
+        Metrics metrics = new Metrics();
+        requireNonNull(node).collectMetrics(metrics);
+        CompletableFuture.runAsync(
+                        () -> {
+                            processMetrics.accept(metrics);
+                            callback.accept(metrics);
+                        },
+                        httpExecutor)
+                .join();
     }
 
     private void startCollecting() {

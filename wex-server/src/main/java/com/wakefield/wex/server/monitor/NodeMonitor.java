@@ -3,13 +3,15 @@ package com.wakefield.wex.server.monitor;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.server.Health;
 import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.HttpServer;
+import com.wakefield.wex.server.http.NodeAccess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Node;
@@ -17,28 +19,43 @@ import com.wakefield.wex.transport.StageLatencies;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The pages in which a node describes itself: its health, metrics, latencies and sample stream. */
 public final class NodeMonitor {
     public static final String SAMPLES_PATH = "/samples";
 
-    private final NodeConfig nodeConfig;
+    private final Supplier<ClusterConfig> configSupplier;
+    private final NodeKind kind;
+    private final List<String> nodeLabels;
+    private final Consumer<MetricSink> eventMetrics;
     private final File dataDirectory;
     private final Map<Service, Instant> certificateExpiryTimes = new EnumMap<>(Service.class);
     private final HealthMonitor healthMonitor;
     private final MetricsReader reader;
+    private final SampleStream sampleStream;
 
-    /** Adds the routes to {@code server}. */
-    public NodeMonitor(HttpServer server, EventLoop loop, NodeConfig nodeConfig, Path dataDirectory, TlsSettings tls) {
-        this.nodeConfig = nodeConfig;
+    /** Adds the routes to {@code server}. {@code eventMetrics} runs on the HTTP thread. */
+    public NodeMonitor(
+            HttpServer server,
+            NodeAccess access,
+            EventLoop loop,
+            Supplier<ClusterConfig> configSupplier,
+            NodeConfig nodeConfig,
+            Path dataDirectory,
+            Consumer<MetricSink> eventMetrics) {
+        this.configSupplier = configSupplier;
+        this.kind = nodeConfig.kind();
+        this.nodeLabels = NodeGroups.getLabels(configSupplier.get(), nodeConfig);
+        this.eventMetrics = eventMetrics;
         this.dataDirectory = dataDirectory.toFile();
         this.healthMonitor = new HealthMonitor(loop, nodeConfig.name(), dataDirectory);
         this.reader = new MetricsReader(loop, server.getExecutor(), this::collectProcessMetrics);
-        tls.services().forEach((service, serviceTls) -> {
+        configSupplier.get().tls().services().forEach((service, serviceTls) -> {
             if (nodeConfig.ports().containsKey(service)) {
                 certificateExpiryTimes.put(service, serviceTls.readExpiryTime());
             }
@@ -48,8 +65,8 @@ public final class NodeMonitor {
         server.addRoute(Health.PATH, this::sendHealth);
         server.addRoute("/metrics", exchange -> sendMetrics(exchange, totalLatencies));
         server.addRoute("/latency", exchange -> sendLatencies(exchange, unreportedLatencies));
-        server.addRoute(
-                SAMPLES_PATH, new SampleStream(server.getExecutor(), reader, healthMonitor::getHealth)::openStream);
+        sampleStream = new SampleStream(server.getExecutor(), reader, healthMonitor::getHealth);
+        server.addRoute(SAMPLES_PATH, access.restrictRoute(sampleStream::openStream));
     }
 
     /**
@@ -58,7 +75,7 @@ public final class NodeMonitor {
     public void warmUp() {
         Metrics metrics = new Metrics();
         collectProcessMetrics(metrics);
-        new PrometheusPage(getNodeLabels()).formatPage(metrics, new StageLatencies());
+        formatMetrics(metrics, new StageLatencies());
     }
 
     /** Call this on the loop's thread before it runs. Until then, the node is reported as recovering. */
@@ -67,13 +84,31 @@ public final class NodeMonitor {
         reader.attachNode(node);
     }
 
+    /**
+     * Sends consoles the counters' last values, so that their rates lack nothing. Call this on the loop's thread after
+     * the loop has ended. It returns once the HTTP thread has run all earlier tasks.
+     */
+    public void sendFinalSample() {
+        reader.readFinalMetrics(sampleStream::broadcastSample);
+    }
+
     private void sendHealth(HttpExchange exchange) {
         Health health = healthMonitor.getHealth();
         exchange.sendJson(health.ready() ? OK : SERVICE_UNAVAILABLE, health.formatJson());
     }
 
     private void sendMetrics(HttpExchange exchange, StageLatencies latencies) {
-        reader.readMetrics(metrics -> new PrometheusPage(getNodeLabels()).sendPage(exchange, metrics, latencies));
+        reader.readMetrics(
+                metrics -> exchange.sendBody(OK, PrometheusPage.CONTENT_TYPE, formatMetrics(metrics, latencies)));
+    }
+
+    private byte[] formatMetrics(Metrics metrics, StageLatencies latencies) {
+        Metrics allMetrics = metrics.copy();
+        // Relays are most of a large cluster, and the loss of all other nodes is an outage by any rule.
+        if (kind != NodeKind.RELAY) {
+            NodeGroups.collectMetrics(configSupplier.get(), allMetrics);
+        }
+        return new PrometheusPage(nodeLabels).formatPage(allMetrics, latencies);
     }
 
     private void sendLatencies(HttpExchange exchange, StageLatencies latencies) {
@@ -81,17 +116,9 @@ public final class NodeMonitor {
                 metrics -> exchange.sendText(OK, LatencySummary.formatTable(LatencySummary.takeSummaries(latencies))));
     }
 
-    private List<String> getNodeLabels() {
-        List<String> labels =
-                new ArrayList<>(List.of("node", nodeConfig.name(), "kind", EnumNames.format(nodeConfig.kind())));
-        if (nodeConfig.partition() != NodeConfig.NO_PARTITION) {
-            labels.addAll(List.of("partition", Integer.toString(nodeConfig.partition())));
-        }
-        return labels;
-    }
-
     private void collectProcessMetrics(MetricSink sink) {
         Health health = healthMonitor.getHealth();
+        eventMetrics.accept(sink);
         sink.addGauge(
                 "ready", "1 if the node is caught up and connected, and its event loop runs.", health.ready() ? 1 : 0);
         sink.addGauge("role", "1 for the node's current role.", 1, "role", EnumNames.format(health.role()));

@@ -3,10 +3,9 @@ package com.wakefield.wex.server.monitor;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.monitor.Metrics.Metric;
 import com.wakefield.wex.transport.StageLatencies;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
@@ -24,6 +23,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /** A node's metrics in Prometheus' text format. */
@@ -35,7 +35,14 @@ final class PrometheusPage {
         10, 25, 50, 100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000,
         2_500_000
     };
+    /** Neighbors differ by about a quarter, which bounds the error of a percentile that Prometheus interpolates. */
+    private static final long[] ORDER_BUCKET_BOUNDS_US = LongStream.of(1, 10, 100, 1_000, 10_000)
+            .flatMap(scale ->
+                    LongStream.of(25, 32, 40, 50, 64, 80, 100, 125, 160, 200).map(bound -> bound * scale))
+            .toArray();
+
     private static final PrometheusTextFormatWriter WRITER = PrometheusTextFormatWriter.create();
+    static final String CONTENT_TYPE = WRITER.getContentType();
     private static final PrometheusRegistry JVM_REGISTRY = new PrometheusRegistry();
 
     static {
@@ -48,10 +55,6 @@ final class PrometheusPage {
 
     PrometheusPage(List<String> nodeLabels) {
         this.nodeLabels = createLabels(nodeLabels);
-    }
-
-    void sendPage(HttpExchange exchange, Metrics metrics, StageLatencies latencies) {
-        exchange.sendBody(HttpResponseStatus.OK, WRITER.getContentType(), formatPage(metrics, latencies));
     }
 
     byte[] formatPage(Metrics metrics, StageLatencies latencies) {
@@ -104,16 +107,17 @@ final class PrometheusPage {
                 .getHistograms()
                 .forEach((stage, histogram) -> snapshot.dataPoint(HistogramDataPointSnapshot.builder()
                         .labels(nodeLabels.add("stage", EnumNames.format(stage)))
-                        .classicHistogramBuckets(createBuckets(histogram))
+                        .classicHistogramBuckets(createBuckets(
+                                histogram, stage == Stage.ORDER ? ORDER_BUCKET_BOUNDS_US : BUCKET_BOUNDS_US))
                         .sum(Math.rint(histogram.getMean() * histogram.getTotalCount()) / NANOS_PER_SECOND)
                         .build()));
         return snapshot.build();
     }
 
-    private static ClassicHistogramBuckets createBuckets(Histogram histogram) {
+    private static ClassicHistogramBuckets createBuckets(Histogram histogram, long[] boundsUs) {
         ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
         long previousCount = 0;
-        for (long boundUs : BUCKET_BOUNDS_US) {
+        for (long boundUs : boundsUs) {
             long count = histogram.getCountBetweenValues(0, MICROSECONDS.toNanos(boundUs));
             buckets.bucket(boundUs / MICROS_PER_SECOND, count - previousCount);
             previousCount = count;

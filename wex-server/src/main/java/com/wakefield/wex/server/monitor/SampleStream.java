@@ -10,6 +10,7 @@ import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.Json;
 import com.wakefield.wex.server.monitor.Metrics.Metric;
 import com.wakefield.wex.transport.StageLatencies;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks have no result.
 final class SampleStream {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final long HEALTH_POLL_INTERVAL_MS = 50;
     private static final int POLLS_PER_SAMPLE = 20;
+    /** The ratio of a bucket's bounds. Its middle differs from any of its values by at most 5%. */
+    private static final double BUCKET_RATIO = 1.1;
 
     private final ScheduledExecutorService httpExecutor;
     private final MetricsReader reader;
@@ -69,7 +74,11 @@ final class SampleStream {
         httpExecutor.schedule(this::pollHealth, HEALTH_POLL_INTERVAL_MS, MILLISECONDS);
     }
 
-    private void broadcastSample(Metrics metrics) {
+    void broadcastSample(Metrics metrics) {
+        if (latenciesOutdated) {
+            latenciesOutdated = false;
+            latencies.reset();
+        }
         Health health = healthSupplier.get();
         Map<String, Object> valuesByName = new LinkedHashMap<>();
         metrics.groupByName().forEach((name, series) -> valuesByName.put(name, getValuesByLabel(series)));
@@ -82,14 +91,28 @@ final class SampleStream {
                 "ready", health.ready(),
                 "monotonic_ms", NANOSECONDS.toMillis(System.nanoTime()),
                 "metrics", valuesByName,
+                "order_latency_counts", getOrderLatencyCounts(),
                 "latencies", takeLatenciesByStage())));
     }
 
-    private Map<String, Object> takeLatenciesByStage() {
-        if (latenciesOutdated) {
-            latenciesOutdated = false;
-            latencies.reset();
+    /**
+     * Percentiles cannot be merged over gateways or over time, so a page gets the counts by latency in microseconds.
+     */
+    private Map<String, Long> getOrderLatencyCounts() {
+        Map<String, Long> countsByLatencyUs = new LinkedHashMap<>();
+        Histogram histogram = latencies.getHistograms().get(Stage.ORDER);
+        if (histogram != null) {
+            for (HistogramIterationValue value : histogram.recordedValues()) {
+                double latencyUs = Math.max(1, (double) NANOSECONDS.toMicros(value.getValueIteratedTo()));
+                double bucket = Math.rint(Math.log(latencyUs) / Math.log(BUCKET_RATIO));
+                String middleUs = Long.toString(Math.round(Math.pow(BUCKET_RATIO, bucket)));
+                countsByLatencyUs.merge(middleUs, value.getCountAtValueIteratedTo(), Long::sum);
+            }
         }
+        return countsByLatencyUs;
+    }
+
+    private Map<String, Object> takeLatenciesByStage() {
         return LatencySummary.takeSummaries(latencies).stream()
                 .collect(Collectors.toMap(
                         LatencySummary::stage,

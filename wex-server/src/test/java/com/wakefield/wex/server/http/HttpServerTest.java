@@ -3,6 +3,7 @@ package com.wakefield.wex.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.transport.UnauthenticatedConnections;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.net.Socket;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
@@ -36,6 +38,18 @@ class HttpServerTest {
                 .addRoute(
                         "/events",
                         exchange -> streams.openStream(exchange).ifPresent(stream -> stream.sendEvent("first")));
+        server.getServer()
+                .addRoute(
+                        "/nodes",
+                        server.getAccess()
+                                .restrictRoute(exchange ->
+                                        streams.openStream(exchange).ifPresent(stream -> stream.sendEvent("node"))));
+        server.getServer().addRoute("/exception", exchange -> {
+            throw new IllegalStateException("a defect in a route");
+        });
+        server.getServer().addRoute("/error", exchange -> {
+            throw new StackOverflowError("a defect in a route");
+        });
         server.startListening();
     }
 
@@ -67,6 +81,51 @@ class HttpServerTest {
         assertThat(server.fetchPage("/health")).startsWith(OK_PREFIX);
         for (Socket stalled : sockets) {
             assertThat(stalled.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void shouldEvictTheOldestIdleConnectionsAndKeepServingRequestsAndStreams()
+            throws IOException, InterruptedException {
+        BlockingQueue<String> events = server.followStream("/events");
+        assertThat(events.take()).isEqualTo("first");
+
+        for (int index = 0; index < UnauthenticatedConnections.MAX_COUNT + 10; index++) {
+            sockets.add(server.connectAndSend(""));
+        }
+
+        assertThat(server.fetchPage("/health")).startsWith(OK_PREFIX);
+        assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+        server.getServer().getExecutor().execute(() -> streams.broadcastEvent("second"));
+        assertThat(events.take()).isEqualTo("second");
+    }
+
+    @Test
+    void shouldOpenANodesStreamOnlyWithTheClustersToken() throws IOException, InterruptedException {
+        assertThat(server.fetchPage("/nodes")).startsWith("HTTP/1.1 403");
+        assertThat(server.sendRequest("GET /nodes HTTP/1.0\r\nAuthorization: Bearer 00"))
+                .startsWith("HTTP/1.1 403");
+        assertThat(server.followStream("/nodes").take()).isEqualTo("node");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/exception", "/error"})
+    void shouldCloseOnlyTheConnectionWhoseRouteFails(String path) throws IOException {
+        assertThat(server.fetchPage(path)).isEmpty();
+        assertThat(server.fetchPage("/health")).startsWith(OK_PREFIX);
+    }
+
+    @Test
+    void shouldAcceptLargeCookiesAndNameTheLimitPastIt() throws IOException {
+        String request = "GET /health HTTP/1.0\r\nCookie: ";
+
+        assertThat(server.sendRequest(request + "a".repeat(30_000))).startsWith(OK_PREFIX);
+        try (Socket socket =
+                server.connectAndSend(request + "a".repeat(HttpServer.MAX_REQUEST_BYTES + 1 - request.length()))) {
+            assertThat(socket.getInputStream())
+                    .asString(UTF_8)
+                    .startsWith("HTTP/1.1 431")
+                    .contains("32768 bytes");
         }
     }
 

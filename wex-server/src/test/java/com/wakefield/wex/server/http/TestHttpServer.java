@@ -14,10 +14,19 @@ public final class TestHttpServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
 
     private final HttpServer server = new HttpServer();
+    private final NodeAccess access = new NodeAccess("secret", Optional.empty());
     private Endpoint endpoint;
 
     public HttpServer getServer() {
         return server;
+    }
+
+    public NodeAccess getAccess() {
+        return access;
+    }
+
+    public Endpoint getEndpoint() {
+        return endpoint;
     }
 
     public void startListening() throws IOException {
@@ -32,14 +41,14 @@ public final class TestHttpServer implements AutoCloseable {
     /** Returns the events of the stream at {@code path}, and each failure as "failure: CAUSE". */
     public BlockingQueue<String> followStream(String path) {
         BlockingQueue<String> events = new LinkedBlockingQueue<>();
-        new EventStreamClient(server.getExecutor(), endpoint, path, Optional.empty(), new EventStreamClient.Listener() {
+        new EventStreamClient(server.getExecutor(), endpoint, path, access, new EventStreamClient.Listener() {
             @Override
             public void onEvent(String json) {
                 events.add(json);
             }
 
             @Override
-            public void onFailure(String cause) {
+            public void onFailure(String cause, long silenceMs) {
                 events.add("failure: " + cause);
             }
         });

@@ -3,9 +3,10 @@ package com.wakefield.wex.server.monitor;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.server.http.TestHttpServer;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -14,6 +15,7 @@ import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,7 +40,10 @@ class NodeMonitorTest {
 
     @BeforeEach
     void startServer(@TempDir Path dataDirectory) throws IOException {
-        new NodeMonitor(server.getServer(), loop, NODE, dataDirectory, TlsSettings.NONE).startSampling(node);
+        ClusterConfig config =
+                new ClusterConfig(20270108, ClusterSettings.DEFAULTS, List.of(NODE), List.of(), List.of(), "secret");
+        new NodeMonitor(server.getServer(), server.getAccess(), loop, () -> config, NODE, dataDirectory, sink -> {})
+                .startSampling(node);
         server.startListening();
     }
 

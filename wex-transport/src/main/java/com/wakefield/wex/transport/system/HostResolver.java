@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
  * Resolves host names without blocking the caller. A name that has been resolved before yields its last address at once
  * and is looked up again in the background, so a slow or failed name server delays no reconnection.
  */
-final class HostResolver {
-    static final HostResolver SYSTEM = new HostResolver(InetAddress::getByName);
+public final class HostResolver {
+    public static final HostResolver SYSTEM = new HostResolver(InetAddress::getByName);
 
     private static final Pattern ADDRESS_LITERAL = Pattern.compile("\\d{1,3}(\\.\\d{1,3}){3}|.*:.*");
 
@@ -33,7 +33,7 @@ final class HostResolver {
     }
 
     /** Returns the address of {@code host}, or a future that fails with an {@link UnknownHostException}. */
-    synchronized CompletableFuture<InetAddress> resolveHost(String host) {
+    public synchronized CompletableFuture<InetAddress> resolveHost(String host) {
         if (ADDRESS_LITERAL.matcher(host).matches()) {
             CompletableFuture<InetAddress> address = new CompletableFuture<>();
             runLookup(host, address);

@@ -1,35 +1,14 @@
-// The hottest symbols, and the selected symbol's book and trades.
+// The selected symbol's book and trades.
 
+import { formatTime } from "./clock.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount } from "./format.js";
 
 /** @import { Cluster } from "./cluster.js" */
 /** @typedef {{time: string, lastPrice: string, quantity: number, tradeCount: number}} TradeRow */
 
-const HOT_SYMBOL_COUNT = 8;
 const TRADE_ROW_COUNT = 8;
 const BOOK_DEPTH = 10;
-
-/**
- * @param {Cluster} cluster
- * @returns {Element[]}
- */
-export function createHotSymbols(cluster) {
-  const rates = cluster
-    .getCurrentPublishers()
-    .flatMap((publisher) => publisher.getSeries("hot_symbol_events_per_second"))
-    .sort(([, left], [, right]) => right - left)
-    .slice(0, HOT_SYMBOL_COUNT);
-  return rates.map(([symbol, rate]) =>
-    createElement(
-      "a",
-      { class: "hot-symbol", href: `#${new URLSearchParams({ symbol })}` },
-      createElement("span", { class: "name" }, symbol),
-      createElement("progress", { class: "blue", value: rate, max: rates[0]?.[1] ?? rate }),
-      createElement("span", {}, formatCount(rate)),
-    ),
-  );
-}
 
 /** One symbol's book. The feed is conflated, so each row of trades sums those between two updates. */
 export class BookPanel {
@@ -44,9 +23,10 @@ export class BookPanel {
     this.#event = event;
     if (event.type !== "book" || event.last_price === null) {
       this.#tradeRows = [];
-    } else if (previous?.type !== "book" || event.trade_count < previous.trade_count) {
+    } else if (previous?.type !== "book" || (previous.stale && event.trade_count !== previous.trade_count)) {
+      // The times of the trades that the page has missed are unknown.
       this.#tradeRows = [
-        { time: "earlier", lastPrice: event.last_price, quantity: event.last_quantity, tradeCount: 1 },
+        { time: "earlier", lastPrice: event.last_price, quantity: event.volume, tradeCount: event.trade_count },
       ];
     } else if (event.trade_count > previous.trade_count) {
       const row = {
@@ -59,29 +39,34 @@ export class BookPanel {
     }
   }
 
-  /** @returns {Element[]} */
-  createContent() {
+  /**
+   * @param {Cluster} cluster
+   * @returns {Element[]}
+   */
+  createContent(cluster) {
     const event = this.#event;
     if (event?.type !== "book") {
       return [createElement("p", { class: "muted" }, event?.message ?? "Waiting for a relay")];
     }
-    return [createHeading(event), createLadder(event), createTradeTable(this.#tradeRows)];
+    const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(event.symbol)) ?? -1;
+    return [createHeading(event, partition), createLadder(event), createTradeTable(this.#tradeRows)];
   }
 }
 
 /**
  * @param {BookEvent} book
+ * @param {number} partition -1 if it is unknown
  * @returns {Element}
  */
-function createHeading(book) {
+function createHeading(book, partition) {
   const status = book.stale ? "stale" : book.status;
   return createElement(
     "h3",
     {},
     book.symbol,
     createElement("b", {}, book.last_price ?? ""),
-    createElement("small", {}, `volume ${formatCount(book.volume)}`),
-    createElement("span", { class: `badge ${status === "trading" ? "up" : "unready"}` }, status),
+    createElement("small", {}, `volume ${formatCount(book.volume)}${partition < 0 ? "" : ` · partition ${partition}`}`),
+    createElement("span", { class: `badge ${status === "trading" ? "green" : "amber"}` }, status),
   );
 }
 
@@ -96,10 +81,20 @@ function createLadder(book) {
     Array.from({ length: BOOK_DEPTH }, (_, index) => createLevel(levels[index], maxQuantity));
   return createElement(
     "div",
-    { class: "ladder" },
+    { class: `ladder ${book.stale ? "stale" : ""}` },
+    createLabels("Bid size", "Bid"),
+    createLabels("Ask", "Ask size"),
     createElement("ol", { class: "bids green", "aria-label": "Bids" }, ...createLevels(book.bids)),
     createElement("ol", { class: "asks red", "aria-label": "Asks" }, ...createLevels(book.asks)),
   );
+}
+
+/**
+ * @param {...string} labels
+ * @returns {Element}
+ */
+function createLabels(...labels) {
+  return createElement("p", { class: "muted" }, ...labels.map((label) => createElement("span", {}, label)));
 }
 
 /**

@@ -1,0 +1,37 @@
+# Measuring the latency that members see
+
+With both backups paused for 60 ms once a second, members' p99 was 36-59 ms while the console showed 1-3 ms. The gateway timed one input per
+partition, and started the next timing only when that one was acknowledged. A stall therefore gave one slow sample among thousands of quick
+ones: coordinated omission. The timing also ended at the acknowledgement, so it missed the gateway's own queue and the path of the reports.
+
+## Where to time
+
+| Option | Verdict |
+|---|---|
+| A timestamp in each slot of the input window | Not built. It ends at the acknowledgement, so it misses a paused report source, and it depends on how admission works |
+| An arrival time that the matcher echoes | Not built: eight more bytes in every input and report, in the journal too |
+| A hash map per login, by request ID | Not built. It grows during a stall and for a member that does not read, and a member chooses the keys |
+| Timing every n-th request, with a weight | Not built. An answer must still be recognized as sampled, and the rate of sampling must follow the load |
+| One direct-mapped table per gateway, by login and request ID | Chosen: fixed memory, constant time, and only two call sites on the path |
+
+On a collision the newer request is not timed. Evicting the older one would drop exactly the slow requests. A slot is given up after 10 s,
+because a request whose connection has closed is never answered. Replayed reports carry old request IDs, so only reports past the login count.
+
+The cost per request and answer, in a loop over 600 logins with 256 requests in flight. Each is the best of 100 runs, on a host with a load average of 85:
+
+| | ns |
+|---|---|
+| 65,536 slots (1 MiB), which timed 99.6% of the requests | 36-45 |
+| 4,096 slots, which timed 94.1% | 26 |
+| 65,536 slots, without recording in the histogram | 21 |
+
+At 170,000 messages/s that is 0.7% of a gateway's core. I kept the large table: cancels pile up during a failover, which is when the figure matters.
+
+## From gateways to one figure
+
+Percentiles cannot be merged, and the p99 of a single second jumps by a factor of 50 depending on whether it holds a stall. So each sample
+carries counts in buckets that are 10% wide, and the page merges them over all gateways and 10 s. In `/metrics`, the stages' usual buckets
+(25, 50, 100 ms) would put a p99 of 52 ms anywhere up to 100 ms, so this stage has ten per decade.
+
+Rates used to be each node's last two samples. When a gateway restarted, its last second was lost and its sessions appeared elsewhere up to a
+second later, so the total dipped like a halt. Now a node sends a last sample as it stops, and the page interpolates all counters to one time range.

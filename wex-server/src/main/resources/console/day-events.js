@@ -1,0 +1,96 @@
+import { formatTime, getNowMs } from "./clock.js";
+import { createElement } from "./dom.js";
+
+/** The events after which a node runs, drains, or does not run. */
+const LIFECYCLE_KINDS = new Set(["start", "drain", "stop"]);
+const NEW_PRIMARY_KINDS = new Set(["failover", "handover", "cold-election"]);
+/** How long after a day's first event a node without an event, or a set without a primary, counts as starting. */
+const START_OF_DAY_MS = 30_000;
+
+/** The history of the trading day, as the cluster has recorded it. */
+export class DayEvents {
+  /** @type {DayEvent[]} */
+  #events = [];
+  /** @type {Map<string, DayEvent>} */
+  #lifecycleEventsByNode = new Map();
+  #firstTimeMs = Number.POSITIVE_INFINITY;
+
+  /** @param {DayEvent} event */
+  addEvent(event) {
+    this.#events.push(event);
+    this.#firstTimeMs = Math.min(this.#firstTimeMs, event.time_ms);
+    const previous = this.#lifecycleEventsByNode.get(event.node);
+    if (LIFECYCLE_KINDS.has(event.kind) && (previous === undefined || compareEvents(previous, event) < 0)) {
+      this.#lifecycleEventsByNode.set(event.node, event);
+    }
+  }
+
+  clear() {
+    this.#events = [];
+    this.#lifecycleEventsByNode.clear();
+    this.#firstTimeMs = Number.POSITIVE_INFINITY;
+  }
+
+  /** @returns {number} */
+  getCount() {
+    return this.#events.length;
+  }
+
+  /**
+   * @param {string} node
+   * @returns {DayEvent | undefined} the node's last start, drain or stop
+   */
+  findLifecycleEvent(node) {
+    return this.#lifecycleEventsByNode.get(node);
+  }
+
+  /**
+   * @param {string} node
+   * @returns {"stopped" | "starting" | "down"} the state of a node that does not answer
+   */
+  explainAbsence(node) {
+    const event = this.findLifecycleEvent(node);
+    if (event === undefined) {
+      return this.isStartOfDay() ? "starting" : "down";
+    }
+    return event.kind === "stop" ? "stopped" : "down";
+  }
+
+  /** @returns {boolean} */
+  isStartOfDay() {
+    return this.#events.length > 0 && getNowMs() - this.#firstTimeMs < START_OF_DAY_MS;
+  }
+
+  /** @returns {DayEvent[]} */
+  getNewPrimaries() {
+    return this.#events.filter((event) => NEW_PRIMARY_KINDS.has(event.kind));
+  }
+
+  /** @returns {Element[]} the newest first */
+  createRows() {
+    return this.#events.sort((left, right) => compareEvents(right, left)).map(createRow);
+  }
+}
+
+/**
+ * @param {DayEvent} left
+ * @param {DayEvent} right
+ * @returns {number}
+ */
+function compareEvents(left, right) {
+  return left.time_ms - right.time_ms || (left.id < right.id ? -1 : 1);
+}
+
+/**
+ * @param {DayEvent} event
+ * @returns {Element}
+ */
+function createRow(event) {
+  const label = NEW_PRIMARY_KINDS.has(event.kind) ? `${event.cause} ${event.kind}:` : `${event.cause}:`;
+  return createElement(
+    "li",
+    { class: event.cause },
+    createElement("time", { datetime: new Date(event.time_ms).toISOString() }, formatTime(event.time_ms)),
+    createElement("span", {}, createElement("b", {}, event.cause === "routine" ? "" : label), ` ${event.text}`),
+  );
+}

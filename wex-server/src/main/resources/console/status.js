@@ -1,0 +1,92 @@
+// The header's badges. They are green only while members can trade everything.
+
+import { formatTime, getNowMs } from "./clock.js";
+import { createElement } from "./dom.js";
+import { formatQuantity } from "./format.js";
+
+/** @import { Cluster } from "./cluster.js" */
+/** @typedef {[color: string, text: string]} Badge */
+
+/**
+ * @param {Cluster} cluster
+ * @returns {Element[]}
+ */
+export function createStatus(cluster) {
+  const tradingDay = String(cluster.topology?.trading_day).replace(/(....)(..)(..)/, "$1-$2-$3");
+  /** @type {Badge[]} */
+  const badges = cluster.isComplete()
+    ? [describeMarket(cluster), ...describeHalts(cluster), ...describeFixShards(cluster), describeNodes(cluster)]
+    : [["muted", "Waiting for the nodes"]];
+  return [
+    createElement("span", { class: "muted" }, `Trading day ${tradingDay} · ${formatTime(getNowMs())}`),
+    ...badges.map(([color, text]) => createElement("span", { class: `badge ${color}` }, text)),
+  ];
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {Badge}
+ */
+function describeMarket(cluster) {
+  const statuses = new Set(cluster.partitions.map(getMarketStatus));
+  const exceptions = [...statuses].filter((status) => status !== "open");
+  const isPlanned = exceptions.every((status) => status === "closed" || status === "starting");
+  // A gateway that lacks one partition is not ready, but still serves the others.
+  const hasGateway = cluster
+    .getNodes("gateway")
+    .some((node) => node.getValue("member_connections") !== undefined && !node.getValue("draining"));
+  if (!hasGateway && (statuses.has("open") || !isPlanned)) {
+    return ["red", "Market unreachable: no gateway"];
+  }
+  if (exceptions.length === 0) {
+    return ["green", "Market open"];
+  }
+  const text = `Market ${statuses.has("open") ? "partly " : ""}${exceptions.join(" and ")}`;
+  return [isPlanned ? "violet" : statuses.has("unavailable") ? "red" : "amber", text];
+}
+
+/**
+ * @param {import("./replica-set.js").ReplicaSet} partition
+ * @returns {string}
+ */
+function getMarketStatus(partition) {
+  const condition = partition.getCondition();
+  const isServing = condition !== "unavailable" && condition !== "starting";
+  return isServing ? (partition.getStateLabels("market_status")[0] ?? "unavailable") : condition;
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {Badge[]}
+ */
+function describeHalts(cluster) {
+  const haltedCount = cluster.getHaltedSymbols().length;
+  return haltedCount === 0 ? [] : [["amber", `${formatQuantity(haltedCount, "symbol")} halted`]];
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {Badge[]}
+ */
+function describeFixShards(cluster) {
+  return cluster.fixShards
+    .filter((shard) => shard.getCondition() === "unavailable")
+    .map((shard) => ["red", `FIX shard ${shard.index} unavailable`]);
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {Badge}
+ */
+function describeNodes(cluster) {
+  const nodes = [...cluster.nodesByName.values()];
+  const unreadyNodes = nodes.filter((node) => !node.isReady());
+  const text = `${nodes.length - unreadyNodes.length} of ${nodes.length} nodes ready`;
+  if (unreadyNodes.length === 0) {
+    return ["green", text];
+  }
+  if (unreadyNodes.every((node) => node.isInMaintenance())) {
+    return ["violet", `${text}, ${unreadyNodes.length} in maintenance`];
+  }
+  return [unreadyNodes.some((node) => node.getState() === "down") ? "red" : "amber", text];
+}
