@@ -66,6 +66,23 @@ check_mutation refuse-cancels PendingInputQueue \
   'Requests.isCancel(' 'java.util.Objects.isNull('
 check_mutation sequence-old-orders InputReceiver \
   'queuedUs > MarketRules.MAX_QUEUED_US' 'false'
+check_mutation ignore-the-wait-in-a-members-socket MemberConnection \
+  'connection.getArrivalNs()' 'loop.getNowNs()'
+check_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
+  'expectedArrivalNs = time.expectedArrivalNs();' ''
+check_mutation forget-the-age-of-a-resent-order InputWindow \
+  'batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)' '0'
+check_mutation never-open-a-detour ReplicaLinks \
+  'links.add(linkFactory.apply(route));' ''
+scenario=ClientScenarioTest#shouldCancelThroughTwoBackupsAtTheOnlyGateway \
+  check_mutation forward-through-one-replica-only ReplicaLinks \
+  'secondHop != target && !secondHop.isResponsive()' 'false'
+scenario=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
+  check_mutation never-hedge ReportSourceSelector \
+  'else if (decideHedge())' 'else if (false)'
+scenario=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
+  check_mutation forward-into-a-stall QueueDelayController \
+  'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'
 check_mutation overtake-held-cancels PendingInputQueue \
   '= overdueCancelChunks.peekFirst()' '= recentInputs.isEmpty() ? overdueCancelChunks.peekFirst() : null'
 scenario=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \

@@ -32,12 +32,14 @@ final class HistoryDigester implements HistoryListener {
     static HistoryDigest computeDigest(History history) {
         HistoryDigester orders = new HistoryDigester();
         FeedDigester feeds = new FeedDigester(orders.findings);
+        SequencingDelayChecker delays = new SequencingDelayChecker(orders.findings);
         long id = history.getName().hashCode();
         try (HistoryReader reader = history.openReader()) {
             while (reader.readNext()) {
                 id = Hashes.combine(id, reader.getTimeNs());
                 reader.dispatchRecord(orders);
                 reader.dispatchRecord(feeds);
+                reader.dispatchRecord(delays);
             }
         }
         orders.requests.checkAllAnswered();

@@ -1,5 +1,7 @@
 package com.wakefield.wex.checker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.checker.history.MemoryHistory;
 import com.wakefield.wex.checker.reference.ReferenceBook;
@@ -81,6 +83,14 @@ final class ScriptedRun {
                 .lastReportSequence(lastSequence)
                 .nextReportSequence(lastSequence + 1);
         getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
+    }
+
+    long getNowNs() {
+        return nowNs;
+    }
+
+    void advanceMs(int durationMs) {
+        nowNs += MILLISECONDS.toNanos(durationMs);
     }
 
     HistoryWriter getWriter() {

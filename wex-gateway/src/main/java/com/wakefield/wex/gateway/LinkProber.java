@@ -25,6 +25,9 @@ final class LinkProber {
      */
     private static final long MAX_EXTENSION_NS = MILLISECONDS.toNanos(250);
 
+    /** The first sample of a detour includes its connection setup, and any one sample may include a stall. */
+    private static final int MIN_SAMPLE_COUNT = 4;
+
     /** Two monotonic clocks drift apart by at most 200 parts per million. */
     private static final int CLOCK_DRIFT_DIVISOR = 5_000;
 
@@ -35,6 +38,7 @@ final class LinkProber {
     private final Timer timeoutTimer;
     private final RoundTripEstimator estimator = new RoundTripEstimator();
     private final LinkProbeEncoder encoder = new LinkProbeEncoder();
+    private boolean running;
     private boolean awaitingReply;
     private boolean probeRequested;
     private boolean sentBehindBacklog;
@@ -68,12 +72,12 @@ final class LinkProber {
      */
     long computeArrivalNs(long sendNs) {
         // The offset lacks the delay of the way back, which the round trip includes.
-        return sendNs + clockOffsetNs + estimator.getPathDelayNs();
+        return sendNs + clockOffsetNs + (isStarting() ? 0 : estimator.getPathDelayNs());
     }
 
     /** Sends a probe soon, which shows whether all that was sent before it has arrived. */
     void requestProbe() {
-        if (!probeRequested) {
+        if (running && !probeRequested) {
             probeRequested = true;
             if (!awaitingReply) {
                 probeTimer.schedule(sentNs + ACTIVE_INTERVAL_NS - loop.getNowNs());
@@ -81,7 +85,13 @@ final class LinkProber {
         }
     }
 
-    void sendProbe() {
+    /** Call this once the connection is open. */
+    void start() {
+        running = true;
+        sendProbe();
+    }
+
+    private void sendProbe() {
         awaitingReply = true;
         probeRequested = false;
         sentNs = loop.refreshTime();
@@ -105,21 +115,29 @@ final class LinkProber {
         estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);
         awaitingReply = false;
         timeoutTimer.cancel();
-        probeTimer.schedule(
-                sentNs + (probeRequested || !hasConverged() ? ACTIVE_INTERVAL_NS : IDLE_INTERVAL_NS) - nowNs);
+        if (isStarting()) {
+            sendProbe();
+        } else {
+            probeTimer.schedule(
+                    sentNs + (probeRequested || !hasConverged() ? ACTIVE_INTERVAL_NS : IDLE_INTERVAL_NS) - nowNs);
+        }
         setResponsive(true);
     }
 
     void stop() {
+        running = false;
         responsive = false;
         probeTimer.cancel();
         timeoutTimer.cancel();
     }
 
+    private boolean isStarting() {
+        return estimator.getSampleCount() < MIN_SAMPLE_COUNT;
+    }
+
     /** After a stall or a change of the path, the estimate needs many samples. */
     private boolean hasConverged() {
-        return estimator.getSampleCount() > 2
-                && estimator.getUpperBoundNs() - estimator.getPathDelayNs() < QueueDelayController.MAX_QUEUED_NS;
+        return estimator.getUpperBoundNs() - estimator.getPathDelayNs() < QueueDelayController.MAX_QUEUED_NS;
     }
 
     private long getTimeoutNs() {

@@ -167,7 +167,7 @@ final class ReplicaLink implements ConnectionHandler {
         listener.onOpen(connection.append(new OpenLinkEncoder()));
         stalled = false;
         prober = new LinkProber(loop, connection, listener::onLinkChange);
-        prober.sendProbe();
+        prober.start();
     }
 
     @Override

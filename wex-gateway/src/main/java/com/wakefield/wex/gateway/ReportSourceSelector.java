@@ -64,6 +64,7 @@ final class ReportSourceSelector {
         candidates.sort(ReplicaLinks.PREFERENCE);
         int sourceCount = policy == ReplyPolicy.BOTH_BACKUPS || hedgeTimer.isScheduled() ? 2 : 1;
         router.setSources(candidates.stream().limit(sourceCount).toList());
+        watchNewestAck();
     }
 
     /** Returns the credit of the fastest source, whose queue is the one that members wait for. */
@@ -133,7 +134,6 @@ final class ReportSourceSelector {
             backupPreference++;
         }
         select(epoch);
-        watchNewestAck();
     }
 
     private boolean isOnlySourceBehind(long linkSequence) {

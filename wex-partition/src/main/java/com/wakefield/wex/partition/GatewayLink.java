@@ -92,8 +92,7 @@ final class GatewayLink {
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
-                acknowledgedSequence = -1;
-                acknowledgedPosition = -1;
+                repeatAck();
             }
             case SubscribeReportsDecoder.TEMPLATE_ID -> subscribe(frame.decode(new SubscribeReportsDecoder()));
             case UnsubscribeReportsDecoder.TEMPLATE_ID ->
@@ -139,7 +138,7 @@ final class GatewayLink {
                 subscriptions.add(session, reportSender);
             }
             // The gateway may have ignored the last acknowledgement, which no reports preceded.
-            acknowledgedPosition = -1;
+            repeatAck();
             reportSender.requestReplay(session, request.nextReportSequence());
         }
     }
@@ -149,6 +148,11 @@ final class GatewayLink {
             reportSender.cancelReplays(session);
             subscriptions.remove(session, reportSender);
         }
+    }
+
+    private void repeatAck() {
+        acknowledgedSequence = -1;
+        acknowledgedPosition = -1;
     }
 
     private void acknowledge(long nowNs, int creditPerMs) {

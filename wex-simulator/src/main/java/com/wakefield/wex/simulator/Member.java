@@ -94,7 +94,7 @@ final class Member extends SupervisedProcess {
                 random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
                 resumes ? getNewestSession().getSession().getStreamPositions() : List.of());
         String historyName = getName() + "#" + sessions.size();
-        sessions.add(new RecordedSession(process, historyName, account.session(), options, this::onReport));
+        sessions.add(new RecordedSession(cluster, process, historyName, account.session(), options, this::onReport));
         sessionProcess = process;
         process.setFailureHandler(failure -> onFailure(historyName, failure));
     }

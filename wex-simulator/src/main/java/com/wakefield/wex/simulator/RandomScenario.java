@@ -60,7 +60,11 @@ final class RandomScenario {
         injector.restartCorruptedNodes();
         if (random.nextBoolean()) {
             exchange.waitUntilRecovered();
-            new LastingFailure(exchange).verifyAvailability();
+            if (random.nextBoolean()) {
+                new LastingFailure(exchange).verifyAvailability();
+            } else {
+                new PermanentCuts(exchange).verifyAvailability();
+            }
         }
         exchange.verify();
     }

@@ -97,6 +97,20 @@ class ClientScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldCancelThroughTwoBackupsAtTheOnlyGateway() {
+        gateways.get(1).crash();
+        simulation.runFor(Duration.ofSeconds(1));
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        blockLinks(gateways, List.of(primary, backups.get(0)));
+        blockLinks(List.of(primary), List.of(backups.get(1)));
+
+        trader.send(trader.getGenerator().createCancel(order, 0));
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED, CANCELED);
+    }
+
+    @Test
     void shouldDelayNobodyWhileAMemberReceivesNothing() {
         blockLinks(gateways, List.of(counterparty));
         for (int round = 0; round < 100; round++) {

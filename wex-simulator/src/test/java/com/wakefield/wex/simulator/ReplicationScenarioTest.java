@@ -219,9 +219,26 @@ class ReplicationScenarioTest extends ScriptedScenario {
 
     @Test
     void shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen() {
-        backups.get(0).getProcess().pause();
+        // One of the two is the gateway's source of reports.
+        for (ClusterNode backup : backups) {
+            backup.getProcess().pause();
+            assertOrdersAreAccepted(1_000);
+            backup.getProcess().resume();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
 
-        assertOrdersAreAccepted(1_000);
+    @Test
+    void shouldStopSequencingOrdersOnceAnEntryIsOverdue() {
+        assertOrdersAreAccepted(20);
+        backups.forEach(backup -> backup.getProcess().pause());
+        sendOrder(trader, Side.BUY);
+        simulation.runFor(Duration.ofMillis(10));
+
+        RequestDecoder order = sendOrder(trader, Side.BUY);
+        simulation.runFor(Duration.ofMillis(7));
+
+        assertThat(getReportTypes(trader, order)).containsExactly(BUSY);
     }
 
     @Test

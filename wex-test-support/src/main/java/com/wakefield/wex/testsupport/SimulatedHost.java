@@ -58,6 +58,7 @@ public final class SimulatedHost {
     /** Makes the wall clock jump by {@code deltaNs}, which may be negative. */
     public void adjustWallClock(long deltaNs) {
         wallClockOffsetNs += deltaNs;
+        simulation.onClockJump();
     }
 
     long getWallClockNs() {

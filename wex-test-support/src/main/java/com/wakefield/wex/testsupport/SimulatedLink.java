@@ -6,11 +6,15 @@ import java.util.random.RandomGenerator;
 public final class SimulatedLink {
     private static final long DEFAULT_LATENCY_NS = 100_000;
 
+    private final Runnable onDegraded;
     private boolean blocked;
     private long latencyNs = DEFAULT_LATENCY_NS;
     private double lossProbability;
+    private long latePacketCount;
 
-    SimulatedLink() {}
+    SimulatedLink(Runnable onDegraded) {
+        this.onDegraded = onDegraded;
+    }
 
     /** Sets whether every packet is lost. */
     public void setBlocked(boolean blocked) {
@@ -20,11 +24,13 @@ public final class SimulatedLink {
     /** Sets the mean one-way delay. Each packet takes 0.5 to 1.5 times {@code latencyNs}. */
     public void setLatencyNs(long latencyNs) {
         this.latencyNs = latencyNs;
+        onDegraded.run();
     }
 
     /** Sets the share of packets lost. A loss stalls its connection until the retransmission, but no other. */
     public void setLossProbability(double lossProbability) {
         this.lossProbability = lossProbability;
+        onDegraded.run();
     }
 
     /** Removes every fault. */
@@ -32,6 +38,15 @@ public final class SimulatedLink {
         blocked = false;
         latencyNs = DEFAULT_LATENCY_NS;
         lossProbability = 0;
+    }
+
+    /** Returns how many packets have arrived late, because they or an earlier one had to be retransmitted. */
+    public long getLatePacketCount() {
+        return latePacketCount;
+    }
+
+    void onDelivery(long delayNs) {
+        latePacketCount += delayNs > latencyNs ? 1 : 0;
     }
 
     long drawLatencyNs(RandomGenerator random) {

@@ -26,6 +26,7 @@ public final class Simulation implements AutoCloseable {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowNs;
     private long eventCount;
+    private boolean clockJumped;
     private @Nullable SimulatedProcess currentProcess;
 
     public Simulation(long seed) {
@@ -106,6 +107,15 @@ public final class Simulation implements AutoCloseable {
     @Override
     public void close() {
         hosts.values().forEach(SimulatedHost::crashProcesses);
+    }
+
+    /** Returns whether all wall clocks have agreed so far, and no link has been slow or lossy. */
+    public boolean hasExactTiming() {
+        return !clockJumped && !network.hasBeenDegraded();
+    }
+
+    void onClockJump() {
+        clockJumped = true;
     }
 
     void setCurrentProcess(@Nullable SimulatedProcess process) {

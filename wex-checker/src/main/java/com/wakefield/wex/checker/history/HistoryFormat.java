@@ -29,7 +29,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class HistoryFormat {
     static final int MAGIC = 0x48584557;
 
-    static final int VERSION = 2;
+    /** Version 3 added {@link #FLUSH} and {@link #SEND_INTERRUPTED}, so its reader also reads version 2. */
+    static final int VERSION = 3;
+
+    static final int OLDEST_VERSION = 2;
 
     static final int VERSION_OFFSET = 4;
     static final int CHECKSUM_OFFSET = 8;
@@ -58,12 +61,14 @@ final class HistoryFormat {
     static final byte LOAD_EASED = 8;
     static final byte END = 9;
     static final byte FIX_MESSAGE = 10;
+    static final byte FLUSH = 11;
+    static final byte SEND_INTERRUPTED = 12;
 
     private HistoryFormat() {}
 
     /** Returns one codec for each record type, indexed by type. */
     static DeltaCodec[] createCodecs() {
-        DeltaCodec[] codecs = new DeltaCodec[FIX_MESSAGE + 1];
+        DeltaCodec[] codecs = new DeltaCodec[SEND_INTERRUPTED + 1];
         Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
         return codecs;
     }
@@ -90,7 +95,7 @@ final class HistoryFormat {
             case STREAM_OPENED -> BODY_OFFSET + StreamOpenedDecoder.BLOCK_LENGTH;
             case BOOK -> DIGEST_OFFSET + Long.BYTES;
             case FIX_MESSAGE -> SEQ_NUM_COUNT_OFFSET + Long.BYTES;
-            case SUBSCRIPTION, CATCH_UP_ALLOWANCE -> BODY_OFFSET + Long.BYTES;
+            case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH -> BODY_OFFSET + Long.BYTES;
             default -> BODY_OFFSET;
         };
     }

@@ -11,6 +11,10 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 public interface HistoryListener {
     default void onRequest(int session, RequestDecoder request, long timeNs) {}
 
+    default void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {}
+
+    default void onSendInterrupted(int session) {}
+
     default void onReport(int receivingSession, ReportDecoder report, long timeNs) {}
 
     default void onStreamOpened(int receivingSession, StreamOpenedDecoder stream, long timeNs) {}

@@ -98,6 +98,8 @@ public final class HistoryReader implements AutoCloseable {
             case HistoryFormat.READING_STOPPED -> listener.onReadingStopped(client, timeNs);
             case HistoryFormat.READING_RESUMED -> listener.onReadingResumed(client, timeNs);
             case HistoryFormat.LOAD_EASED -> listener.onLoadEased(timeNs);
+            case HistoryFormat.FLUSH -> listener.onFlush(getField(HistoryFormat.BODY_OFFSET), client, timeNs);
+            case HistoryFormat.SEND_INTERRUPTED -> listener.onSendInterrupted(client);
             default -> throw new IllegalStateException("history " + name + " has no current record");
         }
     }
@@ -121,8 +123,9 @@ public final class HistoryReader implements AutoCloseable {
             throw createFormatException("is damaged or not a history: block " + blockCount + " has no header");
         }
         int version = next.getInt(HistoryFormat.VERSION_OFFSET, ByteOrder.LITTLE_ENDIAN);
-        if (version != HistoryFormat.VERSION) {
-            throw createFormatException("has format version " + version + ", expected " + HistoryFormat.VERSION);
+        if (version < HistoryFormat.OLDEST_VERSION || version > HistoryFormat.VERSION) {
+            throw createFormatException("has format version " + version + ", expected " + HistoryFormat.OLDEST_VERSION
+                    + " to " + HistoryFormat.VERSION);
         }
         if (next.getInt(HistoryFormat.CHECKSUM_OFFSET, ByteOrder.LITTLE_ENDIAN)
                 != HistoryFormat.computeChecksum(next)) {

@@ -33,6 +33,22 @@ public final class HistoryWriter implements AutoCloseable {
         appendRecord(HistoryFormat.REQUEST, session, intendedTimeNs);
     }
 
+    /**
+     * Records that the requests so far have been written to their sockets, which makes the checker time them.
+     *
+     * @param maxTransitNs how much longer than usual the network may take to bring a request to the primary
+     * @param maxBacklogCount a request behind more unanswered ones may not have fit in the gateway's socket buffer
+     */
+    public void recordFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
+        message.putLong(HistoryFormat.BODY_OFFSET, maxTransitNs, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.FLUSH, maxBacklogCount, timeNs);
+    }
+
+    /** Records that the unanswered requests of {@code session} may reach a gateway at any later time. */
+    public void recordSendInterrupted(int session, long timeNs) {
+        appendRecord(HistoryFormat.SEND_INTERRUPTED, session, timeNs);
+    }
+
     /** Records a report. {@code receivingSession} differs from the report's session for a drop copy. */
     public void recordReport(int receivingSession, ReportDecoder report, long arrivalTimeNs) {
         putBody(report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH);

@@ -66,7 +66,7 @@ class HistoryFileTest {
 
     @Test
     void shouldRefuseAnotherFormatVersion() throws IOException {
-        flipBit(HistoryFormat.VERSION_OFFSET);
+        flipBit(HistoryFormat.VERSION_OFFSET + 1);
 
         assertThatThrownBy(this::readDigests).hasMessageContaining("has format version");
     }

@@ -127,6 +127,13 @@ public final class LoadOptions {
     @Nullable
     Instant startAt;
 
+    @Option(
+            names = "--max-transit-ms",
+            paramLabel = "MS",
+            description = "The network delay, above the lowest, that wex check allows an order besides its 5 ms "
+                    + "(default: ${DEFAULT-VALUE}, for one TCP retransmission).")
+    int maxTransitMs = 250;
+
     @Option(names = "--threads", paramLabel = "N", description = "Sending threads (default: by rate and cores).")
     @Nullable
     Integer threads;
@@ -205,6 +212,7 @@ public final class LoadOptions {
         requireRange("--flood-rate", floodRate, 0, MAX_RATE);
         requireRange("--threads", threads, 1, 256);
         requireRange("--write-interval-us", writeIntervalUs, 0, 1_000_000);
+        requireRange("--max-transit-ms", maxTransitMs, 0, Integer.MAX_VALUE);
         requireRange("--timeout", timeoutSeconds, 1, MAX_SECONDS);
     }
 

@@ -107,6 +107,9 @@ final class LoadSession implements FixSessionListener {
         trading.sendRequest(request);
         unansweredCount++;
         history.recordRequest(account.session(), request, meter.getStartNs() + intendedTimeNs);
+        if (!trading.isLoggedIn()) {
+            history.recordSendInterrupted(account.session(), loop.getNowNs());
+        }
     }
 
     /** Counts the requests that were sent before {@code timeNs} and are still pending as unanswered. */
@@ -151,6 +154,7 @@ final class LoadSession implements FixSessionListener {
 
     @Override
     public void onDisconnect(String cause) {
+        history.recordSendInterrupted(account.session(), loop.getNowNs());
         lastDisconnectCause = cause;
         openedPartitions.clear();
     }

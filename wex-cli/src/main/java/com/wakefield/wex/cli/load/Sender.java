@@ -27,6 +27,11 @@ final class Sender implements Runnable {
     private static final long SELECT_RESOLUTION_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_PARK_NS = MICROSECONDS.toNanos(50);
 
+    /** So many requests fit in the smallest usual receive buffer of a gateway's socket, even in one packet each. */
+    private static final int MAX_TIMED_BACKLOG_COUNT = 64;
+
+    private static final long FLUSH_RECORD_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
     private final SenderSettings settings;
     private final int partitionCount;
     private final EventLoop loop = new EventLoop(new SystemPlatform());
@@ -38,6 +43,8 @@ final class Sender implements Runnable {
     /** The monotonic time of the next batch, or {@link RequestSource#EXHAUSTED} before the start and after the end. */
     private long nextBatchNs = RequestSource.EXHAUSTED;
 
+    private long flushedCount;
+    private long nextFlushRecordNs;
     private volatile @Nullable String loginProblem = "not connected yet";
     private volatile long idleSinceNs = Long.MAX_VALUE;
     private volatile boolean stopped;
@@ -114,6 +121,7 @@ final class Sender implements Runnable {
                 } finally {
                     meter.exitCriticalSection(valueAtEnter);
                 }
+                recordFlush();
             }
             sessions.forEach(LoadSession::close);
         }
@@ -129,6 +137,16 @@ final class Sender implements Runnable {
             LockSupport.parkNanos(waitNs > 0 ? Math.min(waitNs, MAX_PARK_NS) : MAX_PARK_NS);
         }
         return loop.runOnce(0);
+    }
+
+    /** An iteration of the loop ends with its writes. A later time than that only makes the check more lenient. */
+    private void recordFlush() {
+        if (meter.getCount(Counter.SENT) > flushedCount && loop.getNowNs() >= nextFlushRecordNs) {
+            history.recordFlush(
+                    MILLISECONDS.toNanos(settings.maxTransitMs()), MAX_TIMED_BACKLOG_COUNT, loop.refreshTime());
+            flushedCount = meter.getCount(Counter.SENT);
+            nextFlushRecordNs = loop.getNowNs() + FLUSH_RECORD_INTERVAL_NS;
+        }
     }
 
     private int sendDueRequests(long nowNs) {

@@ -9,7 +9,8 @@ import com.wakefield.wex.server.CpuPlan;
 import java.util.List;
 
 /** How the sending threads of this process run. {@link LoadOptions} describes each value. */
-record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int timeoutSeconds, CpuPlan cpuPlan) {
+record SenderSettings(
+        int threadCount, boolean spin, int writeIntervalUs, int timeoutSeconds, int maxTransitMs, CpuPlan cpuPlan) {
 
     /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
     static final int REMOTE_WRITE_INTERVAL_US = 250;
@@ -36,6 +37,7 @@ record SenderSettings(int threadCount, boolean spin, int writeIntervalUs, int ti
                 spin,
                 requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
                 options.timeoutSeconds,
+                options.maxTransitMs,
                 options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
     }
 }

@@ -27,8 +27,8 @@ final class WarmUp {
             ClusterConfig config = gateway.createConfig();
             Traffic traffic = new ProfileTraffic(config, options);
             List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
-            SenderSettings oneThread =
-                    new SenderSettings(1, settings.spin(), 0, options.timeoutSeconds, CpuPlan.SHARED);
+            SenderSettings oneThread = new SenderSettings(
+                    1, settings.spin(), 0, options.timeoutSeconds, options.maxTransitMs, CpuPlan.SHARED);
             try (SenderGroup senders = new SenderGroup(config, oneThread)) {
                 senders.logIn(sessions, new RunStatistics(traffic.getPeak(), 1), directory);
                 senders.prepareSources(traffic);

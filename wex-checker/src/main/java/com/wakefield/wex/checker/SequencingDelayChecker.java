@@ -1,0 +1,117 @@
+package com.wakefield.wex.checker;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.history.FixDelivery;
+import com.wakefield.wex.checker.history.HistoryListener;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Compares each order's sequencing timestamp with the time at which its client wrote it to the socket. Unlike
+ * {@code queuedUs}, this does not depend on the exchange's own measurement.
+ */
+final class SequencingDelayChecker implements HistoryListener {
+    private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
+
+    private final Findings findings;
+    private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
+
+    /** By partition, an upper bound of the primary's clock less the client's, plus the fastest delivery. */
+    private final Long2LongHashMap offsetsByPartition = new Long2LongHashMap(Long.MAX_VALUE);
+
+    private Flush nextFlush = new Flush();
+
+    /** The limits of {@link HistoryListener#onFlush}. The deadline is infinite until that record. */
+    private static final class Flush {
+        long deadlineNs = Long.MAX_VALUE;
+        long timeNs;
+        int maxBacklogCount;
+    }
+
+    private record Request(long intendedTimeNs, Flush flush, int backlogCount) {}
+
+    private static final class Session {
+        final Long2ObjectHashMap<Request> unansweredRequests = new Long2ObjectHashMap<>();
+        long lastRequestId;
+        long lastInterruptedRequestId;
+        boolean isFix;
+    }
+
+    SequencingDelayChecker(Findings findings) {
+        this.findings = findings;
+    }
+
+    @Override
+    public void onRequest(int sessionNumber, RequestDecoder request, long timeNs) {
+        Session session = getSession(sessionNumber);
+        session.lastRequestId = request.requestId();
+        if (!session.isFix) {
+            session.unansweredRequests.put(
+                    request.requestId(), new Request(timeNs, nextFlush, session.unansweredRequests.size()));
+        }
+    }
+
+    @Override
+    public void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
+        nextFlush.timeNs = timeNs;
+        nextFlush.deadlineNs = timeNs + maxTransitNs + MAX_QUEUED_NS;
+        nextFlush.maxBacklogCount = maxBacklogCount;
+        nextFlush = new Flush();
+    }
+
+    @Override
+    public void onSendInterrupted(int sessionNumber) {
+        Session session = getSession(sessionNumber);
+        session.lastInterruptedRequestId = session.lastRequestId;
+    }
+
+    /** A FIX session's history has timestamps in whole seconds only. */
+    @Override
+    public void onFixMessage(int session, FixDelivery delivery, long msgSeqNum, long nextSeqNum) {
+        getSession(session).isFix = true;
+    }
+
+    @Override
+    public void onReport(int receivingSession, ReportDecoder report, long timeNs) {
+        Session session = getSession(receivingSession);
+        Request request = session.unansweredRequests.remove(report.requestId());
+        if (request == null || report.reportSequence() == 0) {
+            return;
+        }
+        long sequencingNs = report.timestampNs() - updateOffsetNs(request, report, timeNs);
+        if (sequencingNs > request.flush.deadlineNs
+                && RequestTracker.isEffectOfOrderId(report.reportType())
+                && request.backlogCount <= request.flush.maxBacklogCount
+                && report.requestId() > session.lastInterruptedRequestId) {
+            findings.addViolation(
+                    Promise.QUEUE_LIMIT,
+                    "request " + report.requestId() + " of session " + receivingSession + " was " + report.reportType()
+                            + " at least " + NANOSECONDS.toMicros(sequencingNs - request.flush.timeNs)
+                            + " us after it was sent");
+        }
+    }
+
+    /**
+     * An input is sequenced between its send time and its answer. If the bound contradicts that, a clock has changed.
+     */
+    private long updateOffsetNs(Request request, ReportDecoder answer, long answerTimeNs) {
+        long maxOffsetNs = answer.timestampNs() - request.intendedTimeNs;
+        long offsetNs = offsetsByPartition.get(answer.partition());
+        if (offsetNs > maxOffsetNs || offsetNs < answer.timestampNs() - answerTimeNs) {
+            offsetNs = maxOffsetNs;
+            offsetsByPartition.put(answer.partition(), offsetNs);
+        }
+        return offsetNs;
+    }
+
+    private Session getSession(int sessionNumber) {
+        return sessions.computeIfAbsent(sessionNumber, unused -> new Session());
+    }
+}

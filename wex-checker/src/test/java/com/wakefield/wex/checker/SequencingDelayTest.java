@@ -1,0 +1,111 @@
+package com.wakefield.wex.checker;
+
+import static com.wakefield.wex.checker.ScriptedRun.BUYER;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.Violations;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each late order has {@code queuedUs} 0, as from an exchange that does not see the wait. */
+class SequencingDelayTest {
+    private static final long MAX_TRANSIT_NS = MILLISECONDS.toNanos(2);
+    private static final int MAX_BACKLOG_COUNT = 1;
+
+    private final ScriptedRun run = new ScriptedRun();
+
+    @BeforeEach
+    void enterPromptOrder() {
+        run.processRequest(run.sendOrder(BUYER, 1, 100));
+    }
+
+    @Test
+    void shouldCatchOnlyTheOrderThatIsSequencedTooLate() {
+        processAfterMs(run.sendOrder(BUYER, 2, 100), 6);
+        processAfterMs(run.sendOrder(BUYER, 3, 100), 8);
+        processAfterMs(run.sendCancel(BUYER, 1), 1_000);
+
+        assertThat(run.checkWithoutJournals().violations())
+                .containsExactly(new Violations(
+                        Promise.QUEUE_LIMIT,
+                        1,
+                        List.of("request 3 of session 1 was ACCEPTED at least 8000 us after it was sent")));
+    }
+
+    @Test
+    void shouldNotBlameTheExchangeForAClientThatSendsLate() {
+        ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
+        run.advanceMs(1_000);
+        processAfterMs(order, 1);
+
+        assertThat(run.checkWithJournals().violations()).isEmpty();
+    }
+
+    @Test
+    void shouldAllowAnOrderToWaitOutAStallOnceItIsSequenced() {
+        ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
+        recordFlush();
+        List<ScriptedRun.Report> reports = run.journalRequest(order);
+        run.advanceMs(1_000);
+        reports.forEach(run::deliverReport);
+
+        assertThat(run.checkWithJournals().violations()).isEmpty();
+    }
+
+    @Test
+    void shouldNotTimeAnOrderThatIsResentOnANewConnection() {
+        ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
+        run.getWriter().recordSendInterrupted(BUYER, run.getNowNs());
+        processAfterMs(order, 1_000);
+
+        assertThat(run.checkWithJournals().violations()).isEmpty();
+    }
+
+    @Test
+    void shouldNotTimeOrdersThatMayNotHaveLeftTheClientsHost() {
+        List<ScriptedRun.Request> orders = LongStream.rangeClosed(2, 6)
+                .mapToObj(orderId -> run.sendOrder(BUYER, orderId, 100))
+                .toList();
+        recordFlush();
+        run.advanceMs(1_000);
+        orders.forEach(run::processRequest);
+
+        assertThat(run.checkWithJournals().violations())
+                .extracting(Violations::count)
+                .containsExactly(1L + MAX_BACKLOG_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-8, 8})
+    void shouldFollowAStepOfThePrimarysClock(int stepHours) {
+        for (int delayMs : List.of(1, 20)) {
+            ScriptedRun.Request order = run.sendOrder(BUYER, 1 + delayMs, 100);
+            recordFlush();
+            run.advanceMs(delayMs);
+            ScriptedRun.Report answer = run.journalRequest(order).get(0);
+            answer.getEncoder().timestampNs(answer.getDecoder().timestampNs() + TimeUnit.HOURS.toNanos(stepHours));
+            run.deliverReport(answer);
+        }
+
+        assertThat(run.checkWithoutJournals().violations())
+                .flatExtracting(Violations::examples)
+                .containsExactly("request 3 of session 1 was ACCEPTED at least 19000 us after it was sent");
+    }
+
+    private void processAfterMs(ScriptedRun.Request request, int delayMs) {
+        recordFlush();
+        run.advanceMs(delayMs);
+        run.processRequest(request);
+    }
+
+    private void recordFlush() {
+        run.getWriter().recordFlush(MAX_TRANSIT_NS, MAX_BACKLOG_COUNT, run.getNowNs());
+    }
+}
