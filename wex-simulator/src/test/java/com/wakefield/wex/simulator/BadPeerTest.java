@@ -142,7 +142,8 @@ class BadPeerTest {
         RawPeer laterClient = probed.authenticate(service);
         probed.simulation.runFor(REFUSAL_TIMEOUT);
 
-        assertThat(oldest.getCloseText()).contains("more than 4096 unauthenticated connections");
+        assertThat(oldest.getCloseText())
+                .contains("more than " + UnauthenticatedConnections.MAX_COUNT + " unauthenticated connections");
         assertThat(idle).noneMatch(RawPeer::isClosed);
         assertThat(List.of(earlierClient, laterClient)).noneMatch(RawPeer::isClosed);
     }

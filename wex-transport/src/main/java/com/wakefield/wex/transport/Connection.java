@@ -220,6 +220,10 @@ public final class Connection {
         startsProbes = true;
     }
 
+    void propagateExceptions() {
+        socket.propagateExceptions();
+    }
+
     void completeHandshake(int agreedVersion, Supplier<ConnectionHandler> handlerFactory) {
         protocolVersion = agreedVersion;
         state = State.OPEN;

@@ -88,6 +88,9 @@ final class ServerHandshake implements ConnectionHandler {
         byte[] serverSignature = signer.sign(Signer.SERVER_LABEL, serverNonce, clientNonce, username, password);
         connection.append(new AuthenticatedEncoder()).putSignature(serverSignature, 0, Signer.SIGNATURE_LENGTH);
         unauthenticated.remove(connection);
+        if (!acceptor.isolatesExceptions()) {
+            connection.propagateExceptions();
+        }
         connection.completeHandshake(version, () -> acceptor.accept(connection, username));
     }
 

@@ -13,7 +13,7 @@ public final class UnauthenticatedConnections<C> {
      * Above the number of member sessions, which may all reconnect to one gateway at once. It is lower if the process
      * has few descriptors, so that idle connections to several ports cannot use them up.
      */
-    public static final int MAX_COUNT = (int) Math.min(4096, DescriptorBudget.PROCESS.getSocketLimit() / 8);
+    public static final int MAX_COUNT = (int) Math.min(4096, DescriptorBudget.PROCESS.getSocketLimit() / 4);
 
     private final Set<C> connections = new LinkedHashSet<>();
     private final BiConsumer<C, String> disconnectAction;

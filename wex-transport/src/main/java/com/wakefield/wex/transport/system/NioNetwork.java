@@ -22,6 +22,9 @@ final class NioNetwork implements Network {
     /** A wait may overrun by a tenth, which spares all but the short ones the {@link WakeUpTimer}. */
     private static final int TIMEOUT_TO_SLACK_RATIO = 10;
 
+    /** Linux ends a thread's sleep this much late by default, so a shorter wait polls instead. */
+    private static final long TIMER_SLACK_NS = 50_000;
+
     /** Bounds the time that simultaneous logins or logouts take from established connections in each iteration. */
     private static final int MAX_PACED_TASKS_PER_POLL = 8;
 
@@ -79,7 +82,7 @@ final class NioNetwork implements Network {
             pacedTasks.remove().run();
         }
         try {
-            if (timeoutNs == 0 || connectCount + taskCount > 0) {
+            if (timeoutNs <= TIMER_SLACK_NS || connectCount + taskCount > 0) {
                 return connectCount + taskCount + selector.selectNow(NioNetwork::dispatchKey);
             }
             return selectWithin(timeoutNs);
@@ -110,7 +113,7 @@ final class NioNetwork implements Network {
         if (timeoutMs * NANOS_PER_MILLI - timeoutNs <= timeoutNs / TIMEOUT_TO_SLACK_RATIO) {
             return selector.select(NioNetwork::dispatchKey, timeoutMs);
         }
-        wakeUpTimer.schedule(timeoutNs);
+        wakeUpTimer.schedule(timeoutNs - TIMER_SLACK_NS);
         try {
             return selector.select(NioNetwork::dispatchKey, timeoutMs);
         } finally {
