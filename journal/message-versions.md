@@ -1,0 +1,31 @@
+# Letting messages grow
+
+## Problem
+
+A frame's header has a length and a type, but not SBE's block length or version, and every decoder was given the compiled ones. A new
+field would have shifted or invalidated every journal, history and client. Five messages had worked around that with optional bytes
+that were parsed by hand.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| SBE's eight-byte header after the frame header | 8 bytes on a 60-byte input, and a break of every released client | No |
+| The agreed version alone selects the block length | Nothing per message, but every message of a version carries all its fields. A released `Login` also has two lengths within version 1 | Not enough |
+| The frame's length alone | Cannot tell a payload from a new field, and reads a version 1 client's trailing bytes as fields | Not enough |
+| The length, capped by the agreed version | Two comparisons for a current frame; a table lookup for an older one | Chosen |
+
+The table of block lengths comes by reflection from the offsets that SBE generates. Generating it in the build would have needed a
+second generator for the same numbers.
+
+## What did not work
+
+- The first rule took the newest version that fits. A `Login` that ended inside `cancelOnDisconnectMs` then logged in without the
+  protection. A test that shortens each message by one byte showed it. A frame must now end at a version's boundary.
+- A composite for the new fields of a request: SBE returns null for an absent composite, so each reader would need a check. They are plain fields.
+- `Challenge` cannot announce version 2, because released clients compare that field with 1. The newest version is a new field after it.
+- A plain heartbeat cannot send `replyCount` as its null value, because released peers take any fifth byte for the answer to a probe.
+
+## Cost
+
+An `OrderInput` grows by 13 bytes that only cancels and expired orders use, because the matcher reads inputs at a constant stride.
