@@ -3,41 +3,56 @@ package com.wakefield.wex.client;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
-/** Decides when a request is answered, and what is safe to resend after a new login. */
+/** Decides when a request is answered, and what is safe to send after a new login. */
 final class RetryQueue {
     private final UnansweredRequests requests;
-    private final Long2ObjectHashMap<BitSet> answeredPartitionsByRequestId = new Long2ObjectHashMap<>();
+    private final OrderRequestEncoder encoder = new OrderRequestEncoder();
+    private final Long2ObjectHashMap<MassCancel> massCancelsByRequestId = new Long2ObjectHashMap<>();
 
     // A repeat is a request that the application sent with an order ID that did not increase.
     private final LongHashSet repeatRequestIds = new LongHashSet();
     private final Long2ObjectHashMap<Repeats> repeatsByOrderId = new Long2ObjectHashMap<>();
-    private long highestOrderId;
 
-    // A gateway's refusal of an enter is lost with its connection, but the NOT_OPEN of the cancel after it is replayed.
-    private final Long2LongHashMap notOpenRequestIdsByOrderId = new Long2LongHashMap(Long.MIN_VALUE);
-    private final long firstRequestId;
-    private long firstRequestIdOfConnection;
+    private long highestOrderId;
+    private long firstUnsentRequestId;
+
+    /** The unsent requests before this one are all cancels. */
+    private long firstUnsentOrderRequestId;
+
+    /** An order that the library answers itself instead of sending it. */
+    record Withdrawal(RequestDecoder request, Reason reason) {}
 
     private static final class Repeats {
         private int unansweredCount;
         private boolean refused;
     }
 
+    private static final class MassCancel {
+        private final BitSet answeredPartitions = new BitSet();
+        private final boolean isForAllPartitions;
+        private final boolean isNew;
+        private int firstLoginNumber;
+
+        MassCancel(boolean isForAllPartitions, boolean isNew) {
+            this.isForAllPartitions = isForAllPartitions;
+            this.isNew = isNew;
+        }
+    }
+
     RetryQueue(long firstRequestId) {
-        this.firstRequestId = firstRequestId;
         this.requests = new UnansweredRequests(firstRequestId);
+        this.firstUnsentRequestId = firstRequestId;
     }
 
     int size() {
@@ -52,8 +67,13 @@ final class RetryQueue {
         return highestOrderId;
     }
 
-    /** Stores {@code request} under the next request ID, and returns a view of the copy. */
-    RequestDecoder add(RequestDecoder request) {
+    /**
+     * Stores {@code request} under the next request ID, and returns a view of the copy.
+     *
+     * @param isNew whether a mass cancel is not the application's retry of an earlier one, so that it covers every
+     *     earlier order whatever a partition's mark is
+     */
+    RequestDecoder add(RequestDecoder request, boolean isNew, long nowNs) {
         long requestId = getNextRequestId();
         if (request.action() != Action.CANCEL) {
             if (request.orderId() > highestOrderId) {
@@ -63,26 +83,23 @@ final class RetryQueue {
                 repeatsByOrderId.computeIfAbsent(request.orderId(), orderId -> new Repeats()).unansweredCount++;
             }
         }
-        if (Requests.isForAllPartitions(request)) {
-            answeredPartitionsByRequestId.put(requestId, new BitSet());
+        if (request.action() == Action.MASS_CANCEL) {
+            massCancelsByRequestId.put(requestId, new MassCancel(Requests.isForAllPartitions(request), isNew));
         }
-        return requests.add(request);
+        return requests.add(request, nowNs);
     }
 
-    void onConnectionOpen() {
-        firstRequestIdOfConnection = getNextRequestId();
+    /** Appends the newest request to {@code connection}, which has all earlier ones. */
+    void send(RequestDecoder request, Connection connection, int loginNumber) {
+        appendRequest(request, connection, loginNumber);
+        firstUnsentRequestId = getNextRequestId();
     }
 
     void onAnswer(ReportDecoder answer, int partitionCount) {
-        if (!answeredPartitionsByRequestId.isEmpty() && !isLastAnswer(answer, partitionCount)) {
+        if (!massCancelsByRequestId.isEmpty() && !isLastAnswer(answer, partitionCount)) {
             return;
         }
         requests.remove(answer.requestId());
-        boolean isForEarlierConnection =
-                answer.requestId() < firstRequestIdOfConnection && answer.requestId() >= firstRequestId;
-        if (isForEarlierConnection && answer.reportType() == ReportType.NOT_OPEN) {
-            notOpenRequestIdsByOrderId.put(answer.firstOrderId(), answer.requestId());
-        }
         Repeats repeats = repeatsByOrderId.isEmpty() ? null : repeatsByOrderId.get(answer.orderId());
         if (repeats != null) {
             repeats.refused |= answer.reportType() == ReportType.BUSY
@@ -93,31 +110,69 @@ final class RetryQueue {
         }
     }
 
-    /**
-     * Appends the unanswered requests to {@code connection}, in their original order.
-     *
-     * @return the orders that were left out, because an answer has already said that they have no effect
-     */
-    List<RequestDecoder> resend(Connection connection) {
-        List<RequestDecoder> unanswered = requests.copyAll();
-        List<RequestDecoder> omitted = new ArrayList<>();
-        long[] nextOrderIds = findNextOrderIds(unanswered);
-        OrderRequestEncoder encoder = new OrderRequestEncoder();
-        for (int index = 0; index < unanswered.size(); index++) {
-            RequestDecoder request = unanswered.get(index);
-            if (isRefusedRepeat(request) || precedesItsNotOpenAnswer(request)) {
-                omitted.add(request);
-                continue;
-            }
-            RequestEncoder copy =
-                    Requests.copy(request, connection.append(encoder).request());
-            if (request.action() == Action.CANCEL && request.quantity() > 0) {
-                // Otherwise, repeating a partial cancel would undo a later replace that has already taken effect.
-                copy.orderId(nextOrderIds[index]);
+    /** Returns whether a later {@link #findUnsentStaleOrders} can find any. */
+    boolean mayHaveUnsentOrders() {
+        return Math.max(firstUnsentRequestId, firstUnsentOrderRequestId) < getNextRequestId();
+    }
+
+    /** Returns the {@link StaleOrders} that were never sent. The caller must answer them. */
+    List<Withdrawal> findUnsentStaleOrders(long minCreationNs) {
+        List<StoredRequest> unsent = requests.copyFrom(Math.max(firstUnsentRequestId, firstUnsentOrderRequestId));
+        Reason[] reasons = StaleOrders.findReasons(unsent, firstUnsentRequestId, minCreationNs);
+        List<Withdrawal> withdrawals = new ArrayList<>();
+        firstUnsentOrderRequestId = getNextRequestId();
+        for (int index = 0; index < unsent.size(); index++) {
+            RequestDecoder request = unsent.get(index).getRequest();
+            if (reasons[index] != Reason.NONE) {
+                withdrawals.add(new Withdrawal(request, reasons[index]));
+            } else if (!Requests.isCancel(request.action())) {
+                firstUnsentOrderRequestId = Math.min(firstUnsentOrderRequestId, request.requestId());
             }
         }
-        notOpenRequestIdsByOrderId.clear();
-        return omitted;
+        return withdrawals;
+    }
+
+    /**
+     * Appends the unanswered requests to {@code connection}, in their original order. Only the exchange knows whether
+     * an earlier copy of a stale order has taken effect, so that one is resent with an age at which it cannot trade.
+     *
+     * @return the orders that were left out, which the caller must answer
+     */
+    List<Withdrawal> resend(Connection connection, int loginNumber, long minCreationNs) {
+        List<StoredRequest> unanswered = requests.copyFrom(Long.MIN_VALUE);
+        Reason[] reasons = StaleOrders.findReasons(unanswered, firstUnsentRequestId, minCreationNs);
+        long[] nextOrderIds = findNextOrderIds(unanswered);
+        List<Withdrawal> withdrawals = new ArrayList<>();
+        for (int index = 0; index < unanswered.size(); index++) {
+            RequestDecoder request = unanswered.get(index).getRequest();
+            boolean isStale = reasons[index] != Reason.NONE;
+            if (isRefusedRepeat(request) || (isStale && request.requestId() >= firstUnsentRequestId)) {
+                withdrawals.add(new Withdrawal(request, reasons[index]));
+                continue;
+            }
+            appendRequest(request, connection, loginNumber);
+            if (isStale) {
+                encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());
+            } else if (request.action() == Action.CANCEL && request.quantity() > 0) {
+                // Otherwise, repeating a partial cancel would undo a later replace that has already taken effect.
+                encoder.request().orderId(nextOrderIds[index]);
+            }
+        }
+        firstUnsentRequestId = getNextRequestId();
+        return withdrawals;
+    }
+
+    private void appendRequest(RequestDecoder request, Connection connection, int loginNumber) {
+        Requests.copy(request, connection.append(encoder).request());
+        MassCancel massCancel =
+                request.action() == Action.MASS_CANCEL ? massCancelsByRequestId.get(request.requestId()) : null;
+        if (massCancel != null && massCancel.isNew) {
+            if (massCancel.firstLoginNumber == 0) {
+                // No order can follow the last ID, and one that has this ID is covered only as an earlier login's.
+                massCancel.firstLoginNumber = request.orderId() == Long.MAX_VALUE ? Integer.MAX_VALUE : loginNumber;
+            }
+            encoder.firstLoginNumber(massCancel.firstLoginNumber);
+        }
     }
 
     private boolean isRefusedRepeat(RequestDecoder request) {
@@ -125,30 +180,27 @@ final class RetryQueue {
         return repeats != null && repeats.refused && !Requests.isCancel(request.action());
     }
 
-    private boolean precedesItsNotOpenAnswer(RequestDecoder request) {
-        return request.action() == Action.ENTER
-                && request.requestId() < notOpenRequestIdsByOrderId.get(request.orderId());
-    }
-
     /** A mass cancel for all symbols needs an answer from each partition, unless the gateway has rejected it. */
     private boolean isLastAnswer(ReportDecoder answer, int partitionCount) {
-        BitSet answeredPartitions = answeredPartitionsByRequestId.get(answer.requestId());
-        if (answeredPartitions == null) {
+        MassCancel massCancel = massCancelsByRequestId.get(answer.requestId());
+        if (massCancel == null) {
             return true;
         }
-        answeredPartitions.set(answer.partition());
-        if (answer.reportSequence() != 0 && answeredPartitions.cardinality() < partitionCount) {
+        massCancel.answeredPartitions.set(answer.partition());
+        if (massCancel.isForAllPartitions
+                && answer.reportSequence() != 0
+                && massCancel.answeredPartitions.cardinality() < partitionCount) {
             return false;
         }
-        answeredPartitionsByRequestId.remove(answer.requestId());
+        massCancelsByRequestId.remove(answer.requestId());
         return true;
     }
 
     /** Returns, for each request, the first new order ID among the requests after it, or 0. */
-    private long[] findNextOrderIds(List<RequestDecoder> unanswered) {
+    private long[] findNextOrderIds(List<StoredRequest> unanswered) {
         long[] nextOrderIds = new long[unanswered.size()];
         for (int index = unanswered.size() - 1; index > 0; index--) {
-            RequestDecoder request = unanswered.get(index);
+            RequestDecoder request = unanswered.get(index).getRequest();
             boolean hasNewOrderId =
                     request.action() != Action.CANCEL && !repeatRequestIds.contains(request.requestId());
             nextOrderIds[index - 1] = hasNewOrderId ? request.orderId() : nextOrderIds[index];

@@ -1,19 +1,17 @@
 package com.wakefield.wex.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Refusal;
-import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
-import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
-import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -25,6 +23,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Pacing;
+import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,33 +32,54 @@ final class SessionConnection implements ConnectionHandler {
     private static final ConnectionOptions CONNECTION_OPTIONS =
             new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), Pacing.SESSION);
 
+    /** How soon the listener hears of an order that became stale while the session was not logged in. */
+    private static final long STALE_ORDER_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
     private final SessionOptions options;
     private final SessionListener listener;
     private final RetryQueue retryQueue;
     private final StreamPositions positions = new StreamPositions();
     private final BitSet openedPartitions = new BitSet();
-    private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
+    private final ReplayProgress replayProgress = new ReplayProgress();
+    private final Refusal refusal = new Refusal();
+    private final Timer staleOrderTimer;
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private final Connector connector;
+    private ReplayStart replayStart;
     private int loginNumber;
     private int partitionCount = MarketRules.MAX_PARTITION_COUNT;
     private int session;
     private long highestMark;
     private boolean loggedIn;
+    private boolean caughtUp;
+    private boolean isAdoptingLoginNumber;
     private boolean closed;
 
     SessionConnection(EventLoop loop, SessionOptions options, SessionListener listener, RetryQueue retryQueue) {
         this.options = options;
         this.listener = listener;
         this.retryQueue = retryQueue;
+        this.loop = loop;
+        this.staleOrderTimer = loop.createTimer(this::withdrawStaleOrders);
+        this.replayStart = options.replayStart();
         for (StreamPosition position : options.resumePositions()) {
-            positions.set(position.session(), position.partition(), position.lastReportSequence());
+            if (position.appliesTo(options.tradingDay())) {
+                positions.set(position.session(), position.partition(), position.lastReportSequence());
+            } else {
+                // The application has processed none of this day's reports.
+                replayStart = ReplayStart.START_OF_DAY;
+            }
         }
         this.connector = new Connector(loop, options.gateways(), CONNECTION_OPTIONS, options.credentials(), this);
     }
 
     boolean isLoggedIn() {
         return loggedIn;
+    }
+
+    boolean isCaughtUp() {
+        return loggedIn && caughtUp;
     }
 
     boolean isClosed() {
@@ -71,34 +91,35 @@ final class SessionConnection implements ConnectionHandler {
     }
 
     List<StreamPosition> getStreamPositions() {
-        return positions.toList();
+        return positions.toList(options.tradingDay());
     }
 
     /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
     void send(RequestDecoder request) {
         if (loggedIn) {
-            Requests.copy(
-                    request, connector.getConnection().append(requestEncoder).request());
+            retryQueue.send(request, connector.getConnection(), loginNumber);
+        } else if (!staleOrderTimer.isScheduled()) {
+            staleOrderTimer.schedule(STALE_ORDER_POLL_INTERVAL_NS);
         }
     }
 
     void close() {
         closed = true;
         loggedIn = false;
+        staleOrderTimer.cancel();
         connector.close();
     }
 
     @Override
     public void onOpen(Connection connection) {
-        retryQueue.onConnectionOpen();
+        caughtUp = false;
+        replayProgress.reset();
         positions.appendResumeMessages(connection);
-        // After the first login, a stream whose start was never received may hold reports of this object's requests.
-        boolean hasLoggedInBefore = session != 0;
         connection
                 .append(new LoginEncoder())
                 .tradingDay(options.tradingDay())
                 .loginNumber(++loginNumber)
-                .replayStart(hasLoggedInBefore ? ReplayStart.START_OF_DAY : options.replayStart())
+                .replayStart(replayStart)
                 .cancelOnDisconnectMs(options.cancelOnDisconnectMs());
     }
 
@@ -112,6 +133,10 @@ final class SessionConnection implements ConnectionHandler {
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
             default -> throw frame.createUnexpectedTypeException();
         }
+        if (!caughtUp && loggedIn && replayProgress.isComplete()) {
+            caughtUp = true;
+            listener.onCaughtUp();
+        }
     }
 
     @Override
@@ -123,14 +148,18 @@ final class SessionConnection implements ConnectionHandler {
         String cause = "gateway " + connector.getEndpoint() + ": " + message;
         if (reason == DisconnectReason.AUTHENTICATION_FAILED || reason == DisconnectReason.UNSUPPORTED_VERSION) {
             terminate(cause);
-        } else {
+        } else if (!isAdoptingLoginNumber) {
             listener.onDisconnect(cause);
         }
+        isAdoptingLoginNumber = false;
     }
 
     private void onReport(ReportDecoder report) {
         if (report.reportSequence() != 0) {
             positions.advance(report);
+            if (!caughtUp) {
+                replayProgress.onReport(report);
+            }
         }
         if (report.requestId() != 0) {
             retryQueue.onAnswer(report, partitionCount);
@@ -143,6 +172,7 @@ final class SessionConnection implements ConnectionHandler {
             throw new ProtocolException("nextReportSequence " + stream.nextReportSequence() + " is not positive");
         }
         positions.set(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
+        replayProgress.onStreamOpened(stream);
         openedPartitions.set(stream.partition());
         highestMark = Math.max(highestMark, stream.highestOrderId());
         listener.onStreamOpened(stream);
@@ -152,7 +182,10 @@ final class SessionConnection implements ConnectionHandler {
         session = accepted.session();
         partitionCount = accepted.partitionCount();
         loggedIn = true;
-        retryQueue.resend(connection).forEach(this::answerUnavailable);
+        // From now on, a stream whose start was never received may hold reports of this object's requests.
+        replayStart = ReplayStart.START_OF_DAY;
+        replayProgress.setStreamCount(accepted.streamCount());
+        retryQueue.resend(connection, loginNumber, getMinCreationNs()).forEach(this::answerUnavailable);
         listener.onLogin();
     }
 
@@ -162,6 +195,7 @@ final class SessionConnection implements ConnectionHandler {
         boolean hasOwnedSession = openedPartitions.cardinality() == partitionCount;
         if (rejected.reason() == LoginRejectReason.STALE_LOGIN_NUMBER && !hasOwnedSession) {
             loginNumber = rejected.loginNumber();
+            isAdoptingLoginNumber = true;
             return;
         }
         terminate(
@@ -175,9 +209,19 @@ final class SessionConnection implements ConnectionHandler {
                 });
     }
 
-    private void answerUnavailable(RequestDecoder request) {
-        Refusal refusal = new Refusal();
-        onReport(refusal.encode(request, session, 0, ReportType.UNAVAILABLE, Reason.NONE)
+    private void withdrawStaleOrders() {
+        retryQueue.findUnsentStaleOrders(getMinCreationNs()).forEach(this::answerUnavailable);
+        if (!closed && retryQueue.mayHaveUnsentOrders()) {
+            staleOrderTimer.schedule(STALE_ORDER_POLL_INTERVAL_NS);
+        }
+    }
+
+    private long getMinCreationNs() {
+        return loop.getNowNs() - MILLISECONDS.toNanos(options.maxOrderAgeMs());
+    }
+
+    private void answerUnavailable(RetryQueue.Withdrawal withdrawal) {
+        onReport(refusal.encode(withdrawal.request(), session, 0, ReportType.UNAVAILABLE, withdrawal.reason())
                 .decode(reportDecoder));
     }
 

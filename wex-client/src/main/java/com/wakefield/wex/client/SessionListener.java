@@ -6,8 +6,14 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 /** Receives the events of a {@link TradingSession} on its event loop. A callback may send requests. */
 @FunctionalInterface
 public interface SessionListener extends ReportListener {
-    /** A login has completed, the first or a later one. */
+    /** A login has completed, the first or a later one. Requests can be sent, but reports may still be replayed. */
     default void onLogin() {}
+
+    /**
+     * Every report from before the latest login has been delivered, so the application knows its orders and fills.
+     * Called once after each {@link #onLogin}, and not until every partition is up.
+     */
+    default void onCaughtUp() {}
 
     /** A stream starts or resumes. Called for each stream after each login, before its reports. */
     default void onStreamOpened(StreamOpenedDecoder stream) {}

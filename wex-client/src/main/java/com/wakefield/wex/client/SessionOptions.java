@@ -12,9 +12,11 @@ import java.util.List;
  * @param gateways tried in order; any gateway serves any session
  * @param tradingDay YYYYMMDD; the exchange refuses a login for another day
  * @param replayStart where the streams without a resume position start
- * @param resumePositions from {@link TradingSession#getStreamPositions} of an earlier process
+ * @param resumePositions from {@link TradingSession#getStreamPositions} of an earlier process. Those of another trading
+ *     day are ignored, and this day's reports are delivered from its start
  * @param cancelOnDisconnectMs the exchange cancels the session's orders once it has been disconnected for this long; 0
  *     for the member's setting, which is off by default
+ * @param maxOrderAgeMs an enter or replace that has waited this long for a login does not trade
  */
 public record SessionOptions(
         List<Endpoint> gateways,
@@ -22,14 +24,39 @@ public record SessionOptions(
         int tradingDay,
         ReplayStart replayStart,
         List<StreamPosition> resumePositions,
-        int cancelOnDisconnectMs) {
+        int cancelOnDisconnectMs,
+        int maxOrderAgeMs) {
+    /** Longer than a move to another gateway takes after a closed connection. */
+    public static final int DEFAULT_MAX_ORDER_AGE_MS = 1_000;
+
     public SessionOptions {
+        if (maxOrderAgeMs < 0) {
+            throw new IllegalArgumentException("maxOrderAgeMs " + maxOrderAgeMs + " is negative");
+        }
         gateways = List.copyOf(gateways);
         resumePositions = List.copyOf(resumePositions);
         if (!CancelOnDisconnect.isValidGracePeriod(cancelOnDisconnectMs)) {
             throw new IllegalArgumentException("cancelOnDisconnectMs " + cancelOnDisconnectMs + " must be from 0 to "
                     + CancelOnDisconnect.MAX_GRACE_PERIOD_MS);
         }
+    }
+
+    /** Creates options with {@link #DEFAULT_MAX_ORDER_AGE_MS}. */
+    public SessionOptions(
+            List<Endpoint> gateways,
+            Credentials credentials,
+            int tradingDay,
+            ReplayStart replayStart,
+            List<StreamPosition> resumePositions,
+            int cancelOnDisconnectMs) {
+        this(
+                gateways,
+                credentials,
+                tradingDay,
+                replayStart,
+                resumePositions,
+                cancelOnDisconnectMs,
+                DEFAULT_MAX_ORDER_AGE_MS);
     }
 
     /** Creates options that leave cancel on disconnect to the member's setting. */
@@ -49,6 +76,12 @@ public record SessionOptions(
 
     /** Returns a copy with cancel on disconnect. A failover from a silent gateway takes 2 s, so allow 5 s or more. */
     public SessionOptions withCancelOnDisconnectMs(int gracePeriodMs) {
-        return new SessionOptions(gateways, credentials, tradingDay, replayStart, resumePositions, gracePeriodMs);
+        return new SessionOptions(
+                gateways, credentials, tradingDay, replayStart, resumePositions, gracePeriodMs, maxOrderAgeMs);
+    }
+
+    public SessionOptions withMaxOrderAgeMs(int ageMs) {
+        return new SessionOptions(
+                gateways, credentials, tradingDay, replayStart, resumePositions, cancelOnDisconnectMs, ageMs);
     }
 }

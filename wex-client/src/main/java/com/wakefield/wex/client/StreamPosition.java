@@ -1,4 +1,21 @@
 package com.wakefield.wex.client;
 
-/** The last report that was processed from one stream: the reports of one session in one partition. */
-public record StreamPosition(int session, int partition, long lastReportSequence) {}
+/**
+ * The last report that was processed from one stream: the reports of one session in one partition. Reports are numbered
+ * anew each day, so store all four fields.
+ *
+ * @param tradingDay YYYYMMDD, or {@link #UNKNOWN_DAY}
+ */
+public record StreamPosition(int session, int partition, long lastReportSequence, int tradingDay) {
+    /** A position with this day is taken to be of the day of the login. */
+    public static final int UNKNOWN_DAY = 0;
+
+    /** Creates a position without its day. If it is not of the day of the login, reports are skipped. */
+    public StreamPosition(int session, int partition, long lastReportSequence) {
+        this(session, partition, lastReportSequence, UNKNOWN_DAY);
+    }
+
+    boolean appliesTo(int loginDay) {
+        return tradingDay == loginDay || tradingDay == UNKNOWN_DAY;
+    }
+}

@@ -45,13 +45,17 @@ public final class StreamPositions {
     }
 
     public List<StreamPosition> toList() {
+        return toList(StreamPosition.UNKNOWN_DAY);
+    }
+
+    List<StreamPosition> toList(int tradingDay) {
         List<StreamPosition> positions = new ArrayList<>();
-        lastSequences.forEachLong(
-                (key, sequence) -> positions.add(new StreamPosition((int) (key >> Integer.SIZE), (int) key, sequence)));
+        lastSequences.forEachLong((key, sequence) ->
+                positions.add(new StreamPosition((int) (key >> Integer.SIZE), (int) key, sequence, tradingDay)));
         return positions;
     }
 
-    private static long composeKey(int session, int partition) {
+    static long composeKey(int session, int partition) {
         return ((long) session << Integer.SIZE) | partition;
     }
 }

@@ -18,13 +18,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  * delivers each report once, in the order of its partition. Use it only on the thread of its {@link EventLoop}.
  *
  * <p>Each sending method returns at once with the request ID that the answer will carry. Requests made while the
- * session is not logged in are sent after the next login. Order IDs must increase throughout the trading day. Encode
- * symbols with {@link Symbols#encode}; prices are in units of $0.0001.
+ * session is not logged in are sent after the next login, except an enter or replace that has been canceled by then or
+ * is older than {@link SessionOptions#maxOrderAgeMs}: it gets {@code UNAVAILABLE}. Order IDs must increase throughout
+ * the trading day. Encode symbols with {@link Symbols#encode}; prices are in units of $0.0001.
  */
 public final class TradingSession implements AutoCloseable {
     /** Sending throws {@link IllegalStateException} while this many requests are unanswered. */
     public static final int MAX_UNANSWERED_COUNT = 4_000_000;
 
+    private final EventLoop loop;
     private final RetryQueue retryQueue;
     private final SessionConnection connection;
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
@@ -32,6 +34,7 @@ public final class TradingSession implements AutoCloseable {
     private final RequestDecoder requestDecoder = new RequestDecoder().wrap(requestBuffer, 0);
 
     public TradingSession(EventLoop loop, SessionOptions options, SessionListener listener) {
+        this.loop = loop;
         // Starting from the time keeps request IDs distinct from those in the replayed reports of an earlier process.
         retryQueue = new RetryQueue(loop.getClock().getWallClockNs());
         connection = new SessionConnection(loop, options, listener, retryQueue);
@@ -87,7 +90,19 @@ public final class TradingSession implements AutoCloseable {
         return send(requestDecoder);
     }
 
-    /** Cancels the session's earlier orders in {@code symbol}. For {@link Symbols#ALL}, each partition answers. */
+    /**
+     * Cancels all of the session's earlier orders in {@code symbol}, also in a partition that has not told its mark
+     * yet. It uses the order ID after {@link #getHighestOrderId}. For {@link Symbols#ALL}, each partition answers.
+     */
+    public long massCancel(long symbol) {
+        startRequest(Action.MASS_CANCEL, Math.min(getHighestOrderId(), Long.MAX_VALUE - 1) + 1, symbol, 0);
+        return sendRequest(requestDecoder, true);
+    }
+
+    /**
+     * Like {@link #massCancel(long)}, with the caller's ID. One that is not above {@link #getHighestOrderId} makes this
+     * a retry, which has no effect in a partition whose mark has reached it.
+     */
     public long massCancel(long orderId, long symbol) {
         startRequest(Action.MASS_CANCEL, orderId, symbol, 0);
         return send(requestDecoder);
@@ -95,15 +110,7 @@ public final class TradingSession implements AutoCloseable {
 
     /** Sends a copy of {@code request}, with its request ID set to {@link #getNextRequestId()}. */
     public long send(RequestDecoder request) {
-        if (connection.isClosed()) {
-            throw new IllegalStateException("the session is closed");
-        }
-        if (retryQueue.size() >= MAX_UNANSWERED_COUNT) {
-            throw new IllegalStateException(MAX_UNANSWERED_COUNT + " requests are already unanswered");
-        }
-        RequestDecoder stored = retryQueue.add(Requests.checkFormat(request));
-        connection.send(stored);
-        return stored.requestId();
+        return sendRequest(Requests.checkFormat(request), request.orderId() > getHighestOrderId());
     }
 
     public long getNextRequestId() {
@@ -123,6 +130,11 @@ public final class TradingSession implements AutoCloseable {
         return connection.isLoggedIn();
     }
 
+    /** Returns whether {@link SessionListener#onCaughtUp} has been called for the current login. */
+    public boolean isCaughtUp() {
+        return connection.isCaughtUp();
+    }
+
     /** Returns the last delivered report of each stream, from which a later process can resume. */
     public List<StreamPosition> getStreamPositions() {
         return connection.getStreamPositions();
@@ -132,6 +144,20 @@ public final class TradingSession implements AutoCloseable {
     @Override
     public void close() {
         connection.close();
+    }
+
+    private long sendRequest(RequestDecoder request, boolean isNew) {
+        if (connection.isClosed()) {
+            throw new IllegalStateException("the session is closed");
+        }
+        if (retryQueue.size() >= MAX_UNANSWERED_COUNT) {
+            throw new IllegalStateException(MAX_UNANSWERED_COUNT + " requests are already unanswered");
+        }
+        // The loop's time is old if the application has not run it lately, which matters for an order that must wait.
+        long nowNs = connection.isLoggedIn() ? loop.getNowNs() : loop.refreshTime();
+        RequestDecoder stored = retryQueue.add(request, isNew, nowNs);
+        connection.send(stored);
+        return stored.requestId();
     }
 
     private RequestEncoder startRequest(Action action, long orderId, long symbol, int quantity) {

@@ -59,7 +59,7 @@ class MemberRulesTest {
     }
 
     @Test
-    void shouldNotResendAnOrderAfterItsCancelWhenItsRefusalWasLost() {
+    void shouldNotExecuteAResentOrderAfterItsCancelWhenItsRefusalWasLost() {
         NodeConfig gateway = exchange.getGateway(0);
         exchange.getProcess(exchange.getGateway(1)).crash();
         exchange.runForMs(1_000);
@@ -73,7 +73,7 @@ class MemberRulesTest {
         exchange.getReplicas(1).forEach(node -> exchange.getProcess(node).pause());
         exchange.waitForAnswers(member);
 
-        assertThat(member.getReportTypes()).hasSize(12).endsWith(ReportType.NOT_OPEN, ReportType.UNAVAILABLE);
+        assertThat(member.getReportTypes()).hasSize(12).endsWith(ReportType.NOT_OPEN, ReportType.DUPLICATE);
     }
 
     @Test

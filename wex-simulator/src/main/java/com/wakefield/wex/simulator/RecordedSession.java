@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
@@ -85,6 +86,12 @@ final class RecordedSession implements SessionListener {
 
     @Override
     public void onReport(ReportDecoder report) {
+        if (report.session() == 0) {
+            // The library has answered before a login told it its session.
+            new ReportEncoder()
+                    .wrap(new UnsafeBuffer(report.buffer()), report.offset())
+                    .session(sessionNumber);
+        }
         RunLog.trace(history.getName(), report);
         if (mayHaveBeenDelayedOnTheWire()) {
             recordSendInterrupted();
