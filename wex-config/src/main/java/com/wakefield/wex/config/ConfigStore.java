@@ -145,8 +145,10 @@ public final class ConfigStore {
         Map<String, String> replacedTexts = new HashMap<>(oldFiles.textsByName());
         replacedTexts.keySet().retainAll(oldFiles.listDifferences(newFiles));
         if (!replacedTexts.isEmpty()) {
+            Path historyPath = path.resolve(HISTORY_DIRECTORY_NAME);
             new ConfigFiles(oldFiles.revision(), replacedTexts)
-                    .write(path.resolve(HISTORY_DIRECTORY_NAME).resolve("before-" + newFiles.revision()));
+                    .write(historyPath.resolve("before-" + newFiles.revision()));
+            new FileSystemDisk(historyPath).syncDirectory();
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -33,6 +34,9 @@ import org.apache.commons.csv.CSVRecord;
 public final class CsvReader implements AutoCloseable {
     /** The index of an optional column that the file lacks. Its value is empty in every row. */
     public static final int NO_COLUMN = -1;
+
+    /** SUM in upper case is a real symbol. */
+    private static final Pattern TOTAL_ROW_LABEL = Pattern.compile("((?i:(sub)?totals?|average)|[Ss]um):?");
 
     private final Path file;
     private final CsvHeader header;
@@ -72,18 +76,31 @@ public final class CsvReader implements AutoCloseable {
         return column;
     }
 
-    /** Like {@link #findColumn}, but fails if the file lacks the column and has one with a similar name. */
-    public int findOptionalColumn(String name) {
-        int column = findColumn(name);
-        for (String otherName : header.columnNames()) {
-            if (column == NO_COLUMN && ColumnNames.isSimilar(otherName, name)) {
-                throw new InputException(
-                        file,
-                        header.lineNumber(),
-                        "unknown column " + otherName + " would be ignored; rename it to " + name + ", or delete it");
+    /** Fails if the header lacks one of {@code knownColumns}, and has an unknown column with a similar name. */
+    public void rejectMisspelledColumns(List<String> knownColumns) {
+        for (String name : header.columnNames()) {
+            for (String knownName : knownColumns) {
+                if (!knownColumns.contains(name)
+                        && findColumn(knownName) == NO_COLUMN
+                        && ColumnNames.isSimilar(name, knownName)) {
+                    throw new InputException(
+                            file,
+                            header.lineNumber(),
+                            "unknown column " + name + " would be ignored; rename it to " + knownName
+                                    + ", or delete it");
+                }
             }
         }
-        return column;
+    }
+
+    /** Fails if {@code firstCell}, of the last of several rows, is a label that a spreadsheet gives its total row. */
+    public void rejectTotalRow(String firstCell) {
+        if (TOTAL_ROW_LABEL.matcher(firstCell).matches()) {
+            throw new InputException(
+                    file,
+                    "the last row, '" + firstCell
+                            + "', looks like a spreadsheet's total row; delete it, or move it up if it is data");
+        }
     }
 
     /** Fails if the header names a column that is not one of {@code knownColumns}. */

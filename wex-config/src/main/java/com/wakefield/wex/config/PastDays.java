@@ -41,5 +41,6 @@ public final class PastDays {
         FileSystemDisk disk = new FileSystemDisk(directory);
         disk.open(MARKER_FILE_NAME).close();
         disk.syncDirectory();
+        new FileSystemDisk(directory.resolve("..")).syncDirectory();
     }
 }

@@ -23,9 +23,6 @@ public final class SymbolsFile {
 
     private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,2}0*)?) ?%?");
 
-    /** SUM in upper case is a real symbol. */
-    private static final Pattern TOTAL_ROW_LABEL = Pattern.compile("((?i:(sub)?totals?|average)|[Ss]um):?");
-
     private SymbolsFile() {}
 
     /** Reads a user's or a workload's file. Partitions are unassigned; without a weight column every weight is 1. */
@@ -39,12 +36,8 @@ public final class SymbolsFile {
                     .ifPresent(conflict -> {
                         throw new InputException(file, conflict);
                     });
-            String lastSymbol = listings.get(listings.size() - 1).symbol();
-            if (listings.size() > 1 && TOTAL_ROW_LABEL.matcher(lastSymbol).matches()) {
-                throw new InputException(
-                        file,
-                        "the last row, '" + lastSymbol
-                                + "', looks like a spreadsheet's total row; delete it, or move it up if it is a symbol");
+            if (listings.size() > 1) {
+                csv.rejectTotalRow(listings.get(listings.size() - 1).symbol());
             }
             return listings;
         }
@@ -98,10 +91,11 @@ public final class SymbolsFile {
     }
 
     private static List<Listing> readRows(Path file, CsvReader csv, IntSupplier partitionReader) {
+        csv.rejectMisspelledColumns(List.of("weight", "collar_percent"));
         int symbolColumn = csv.findColumn("symbol");
         int priceColumn = csv.findColumn("reference_price");
-        int weightColumn = csv.findOptionalColumn("weight");
-        int collarColumn = csv.findOptionalColumn("collar_percent");
+        int weightColumn = csv.findColumn("weight");
+        int collarColumn = csv.findColumn("collar_percent");
         List<Listing> listings = new ArrayList<>();
         while (csv.nextRow()) {
             String symbol = csv.parseValue(symbolColumn, SymbolsFile::parseSymbol);

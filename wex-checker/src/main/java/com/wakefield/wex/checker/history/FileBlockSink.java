@@ -58,6 +58,9 @@ final class FileBlockSink implements BlockSink {
     public void close() {
         try {
             buffers.forEach(Futures::awaitResult);
+            channel.force(false);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot sync history " + path + ": " + e.getMessage(), e);
         } finally {
             executor.shutdown();
             CloseHelper.close(channel);

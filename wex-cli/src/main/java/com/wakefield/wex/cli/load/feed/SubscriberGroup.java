@@ -60,12 +60,17 @@ public record SubscriberGroup(
     public static List<SubscriberGroup> readFile(Path file) {
         Map<String, SubscriberGroup> groups = new LinkedHashMap<>();
         try (CsvReader csv = CsvReader.open(file, "group", "count")) {
-            csv.rejectOtherColumns(COLUMNS);
+            csv.rejectMisspelledColumns(COLUMNS);
+            String lastName = "";
             while (csv.nextRow()) {
                 SubscriberGroup group = readRow(csv);
                 if (groups.put(group.name, group) != null) {
                     throw csv.createError("the group's name is already used by an earlier row");
                 }
+                lastName = group.name;
+            }
+            if (groups.size() > 1) {
+                csv.rejectTotalRow(lastName);
             }
         }
         if (groups.isEmpty()) {

@@ -52,6 +52,8 @@ class SubscriberGroupTest {
                 "group,count|no subscriber groups",
                 "group,count/a,1/a,2|already used",
                 "group,count,deep_percent/a,1,101|deep_percent",
+                "group,count,stall/a,1,5000|rename it to stall_ms",
+                "group,count/a,1/b,2/Total,3|total row",
                 "group/a|count"
             })
     void shouldNameTheCauseOfAnInvalidFile(String lines, String expectedCause) {
