@@ -20,5 +20,24 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
     </dependencySet>
+    <!-- Left in their jars, these would be loaded from the temporary directory, which may be mounted noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>*:zstd-jni</include>
+        <include>*:lz4-java</include>
+        <include>*:jna</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>**/linux/amd64/*.so</include>
+          <include>**/linux/aarch64/*.so</include>
+          <include>**/linux-x86-64/*.so</include>
+          <include>**/linux-aarch64/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
-    @AutoClose
     /** As in production, the cache holds a gateway's whole window, so that matching does not wait for paced reads. */
+    @AutoClose
     private final TestExchange exchange = new TestExchange(
             2,
             SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),

@@ -2,8 +2,8 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.protocol.LogRecord;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.LongFunction;
 
 /** Consecutive sealed blocks of one session, loaded from the last to the first by following their links. */
@@ -30,7 +30,7 @@ final class BlockRange {
     }
 
     /** Returns the loaded blocks, oldest first. */
-    Collection<ReportBlock> getBlocks() {
+    Queue<ReportBlock> getBlocks() {
         return blocks;
     }
 

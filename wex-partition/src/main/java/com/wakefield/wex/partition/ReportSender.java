@@ -1,28 +1,18 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportBatch;
-import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusEncoder;
 import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.replication.log.OutputLog;
-import com.wakefield.wex.replication.log.RecordBuffer;
-import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -34,27 +24,21 @@ final class ReportSender {
     /** Replays have the same limit as live reports. With a lower one, live traffic would starve them. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
 
-    private static final long REPAIR_DELAY_NS = MILLISECONDS.toNanos(2);
-
-    private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Connection connection;
-    private final ArrayDeque<ReplayRequest> replayRequests = new ArrayDeque<>();
+    private final ReportReplayer replayer;
     private final IntHashSet skippedSessions = new IntHashSet();
     private final SessionStatusEncoder statusEncoder = new SessionStatusEncoder();
-    private final DeltaCodec codec = ReportBlock.createCodec();
-    private boolean loading;
     private int sentSymbolCount;
 
-    private record ReplayRequest(int session, long nextReportSequence) {}
-
     ReportSender(EventLoop loop, Replica<PartitionState> replica, Connection connection) {
-        this.loop = loop;
         this.replica = replica;
         this.connection = connection;
+        this.replayer = new ReportReplayer(loop, replica, this::send, session -> sendStatus(session, true));
     }
 
     void sendLiveReport(ReportDecoder report) {
+        replayer.onLiveReport(report.session());
         if (connection.getPendingBytes() < MAX_PENDING_BYTES) {
             send(report);
         } else {
@@ -83,12 +67,12 @@ final class ReportSender {
         // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
         sendStatus(session, isCurrent);
         if (!isCurrent) {
-            replayRequests.add(new ReplayRequest(session, engine.skipUnusedSequences(session, nextReportSequence)));
+            replayer.addReplay(engine, session, nextReportSequence);
         }
     }
 
     void cancelReplays(int session) {
-        replayRequests.removeIf(request -> request.session() == session);
+        replayer.cancelReplays(session);
     }
 
     int doWork() {
@@ -97,8 +81,7 @@ final class ReportSender {
             sendNewSymbols(replica.getDrainedStateMachine().getEngine());
         }
         int workCount = 0;
-        while (!loading && !replayRequests.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
-            startReplay(replayRequests.remove());
+        while (connection.getPendingBytes() < MAX_PENDING_BYTES && replayer.advanceReplay()) {
             workCount++;
         }
         if (!skippedSessions.isEmpty() && connection.getPendingBytes() < MAX_PENDING_BYTES) {
@@ -116,49 +99,6 @@ final class ReportSender {
             OrderBook book = books.get(sentSymbolCount++);
             connection.append(new ListedSymbolEncoder()).symbol(book.getSymbol());
         }
-    }
-
-    private void startReplay(ReplayRequest request) {
-        OutputLog log = replica.getOutputLog();
-        BlockRange range =
-                replica.getDrainedStateMachine().getReports(request.session()).findBlocks(request.nextReportSequence());
-        if (range.load(
-                position -> log.isCached(position) ? Optional.of(log.getCachedRecord(position)) : Optional.empty())) {
-            finishReplay(request, range);
-            return;
-        }
-        loading = true;
-        log.readFiles(files -> loadFromDisk(range, files), false, complete -> {
-            loading = false;
-            if (complete) {
-                finishReplay(request, range);
-            } else {
-                // The gateway asks again when it gets a status without the reports.
-                log.reportDamage(range.getNextPosition());
-                loop.createTimer(() -> sendStatus(request.session(), true)).schedule(REPAIR_DELAY_NS);
-            }
-        });
-    }
-
-    private static boolean loadFromDisk(BlockRange range, SegmentFiles files) {
-        RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + ReportBlock.MAX_LENGTH);
-        return range.load(position -> records.load(files, position, Long.MAX_VALUE) > 0
-                ? Optional.of(records.getRecord(0))
-                : Optional.empty());
-    }
-
-    private void finishReplay(ReplayRequest request, BlockRange range) {
-        ReportListener sender = report -> {
-            if (report.reportSequence() >= request.nextReportSequence()) {
-                send(report);
-            }
-        };
-        range.getBlocks().forEach(block -> block.decode(codec, sender));
-        SessionReports reports = replica.getDrainedStateMachine().getReports(request.session());
-        if (range.getEndIndex() == reports.getSealedBlockCount()) {
-            replica.getStateMachine().copyOpenBlock(request.session()).decode(codec, sender);
-        }
-        sendStatus(request.session(), true);
     }
 
     private void send(ReportDecoder report) {

@@ -23,15 +23,16 @@ final class LogMaintainer {
 
     LogMaintainer(EventLoop loop, Storage<?> storage, List<Peer> peers, LongSupplier savedPosition) {
         this.storage = storage;
+        Worker archiveWorker = loop.createWorker("archiver");
         OutputLog outputLog = storage.getOutputLog();
         journalRepairer = new LogRepairer(
                 loop,
                 storage.getJournal(),
                 peers,
-                () -> Math.min(savedPosition.getAsLong(), storage.getSyncer().getStoredPosition()));
-        outputRepairer = new LogRepairer(loop, outputLog, peers, outputLog::getWrittenPosition);
+                () -> Math.min(savedPosition.getAsLong(), storage.getSyncer().getStoredPosition()),
+                archiveWorker);
+        outputRepairer = new LogRepairer(loop, outputLog, peers, outputLog::getWrittenPosition, archiveWorker);
         Worker compressionWorker = loop.createWorker("compressor");
-        Worker archiveWorker = loop.createWorker("archiver");
         journalCompressor = new SegmentCompressor(storage.getJournal(), compressionWorker, archiveWorker);
         outputCompressor = new SegmentCompressor(outputLog, compressionWorker, archiveWorker);
     }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -19,14 +20,15 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Replaces missing or damaged records of one log with a peer's, which are identical. It verifies everything before the
- * snapshot that the replica started from, and also repairs what readers report. Backfilling the history of an empty
- * disk is the case where every record is missing.
+ * snapshot that the replica started from, and again when a segment has been deleted. It also repairs what readers
+ * report. Backfilling the history of an empty disk is the case where every record is missing.
  */
 final class LogRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepairer.class);
@@ -34,6 +36,8 @@ final class LogRepairer {
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
     /** Limits verification and backfill to 32 MiB/s. */
     private static final long SURGE_BATCH_INTERVAL_NS = MILLISECONDS.toNanos(4);
+
+    private static final long LISTING_INTERVAL_NS = SECONDS.toNanos(5);
 
     private static final long NO_REQUEST = -1;
     private static final long DISK_ACCESS_PENDING = Long.MAX_VALUE;
@@ -43,6 +47,7 @@ final class LogRepairer {
     private final List<Peer> peers;
     private final LongSupplier finalPosition;
     private final Worker worker;
+    private final Worker listingWorker;
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
     private final BufferPool<RecordBuffer> responseBuffers =
             new BufferPool<>(() -> new RecordBuffer(RecordBuffer.BATCH_LENGTH));
@@ -53,10 +58,13 @@ final class LogRepairer {
     private long nextStepNs;
     private long lastVerificationNs;
     private long repairedEndPosition = -1;
+    private long requiredPosition;
+    private long nextListingNs;
     private int peerIndex;
 
     /** {@code finalPosition} gives the end of the records that are on disk and can never change. */
-    LogRepairer(EventLoop loop, CachedLog log, List<Peer> peers, LongSupplier finalPosition) {
+    LogRepairer(EventLoop loop, CachedLog log, List<Peer> peers, LongSupplier finalPosition, Worker listingWorker) {
+        this.listingWorker = listingWorker;
         this.loop = loop;
         this.log = log;
         this.peers = peers;
@@ -66,16 +74,18 @@ final class LogRepairer {
 
     /** Returns whether the log has been verified and synced from its start up to {@code position}. */
     boolean isCompleteUpTo(long position) {
-        return syncedPosition >= position;
+        return syncedPosition >= Math.max(position, requiredPosition);
     }
 
     /** Returns the end of the immutable records that await no verification, for the limit given to {@link #poll}. */
     long getIntactPosition(long limitPosition) {
-        return verifiedPosition < limitPosition ? verifiedPosition : finalPosition.getAsLong();
+        return verifiedPosition < Math.max(limitPosition, requiredPosition)
+                ? verifiedPosition
+                : finalPosition.getAsLong();
     }
 
-    /** Takes the next step toward a log that is intact up to {@code limitPosition}. */
-    void poll(long nowNs, long limitPosition, boolean surging) {
+    /** Takes the next step toward a log that is intact up to {@code restoredPosition}. */
+    void poll(long nowNs, long restoredPosition, boolean surging) {
         if (nowNs < nextStepNs) {
             return;
         }
@@ -83,6 +93,7 @@ final class LogRepairer {
         if (requestedPosition != NO_REQUEST) {
             selectOtherPeer();
         }
+        long limitPosition = Math.max(restoredPosition, requiredPosition);
         long damagedPosition = log.takeDamagedPosition();
         if (log.getKind() == LogKind.JOURNAL && damagedPosition >= finalPosition.getAsLong()) {
             // Perhaps no peer has this entry, and a primary that cannot send it can save nothing after it.
@@ -96,6 +107,8 @@ final class LogRepairer {
             }
         } else if (syncedPosition < verifiedPosition) {
             syncRange(syncedPosition, verifiedPosition);
+        } else if (nowNs >= nextListingNs) {
+            listSegments(finalPosition.getAsLong());
         }
     }
 
@@ -135,6 +148,23 @@ final class LogRepairer {
         requestedPosition = NO_REQUEST;
         nextStepNs = DISK_ACCESS_PENDING;
         log.repairRecords(batch, validLength, () -> nextStepNs = 0, this::retryLater);
+    }
+
+    private void listSegments(long endPosition) {
+        nextListingNs = Long.MAX_VALUE;
+        Runnable scheduleListing = () -> nextListingNs = loop.getNowNs() + LISTING_INTERVAL_NS;
+        Consumer<Boolean> onListed = hasMissingSegment -> {
+            scheduleListing.run();
+            // A step that is under way would continue from its old position. The next listing follows it.
+            if (hasMissingSegment && nextStepNs != DISK_ACCESS_PENDING) {
+                LOG.error("a segment of the {} log has been deleted; verifying the whole log", log.getKind());
+                requiredPosition = endPosition;
+                verifiedPosition = 0;
+                syncedPosition = 0;
+            }
+        };
+        log.getFailures()
+                .submit(Job.READ, listingWorker, () -> log.hasMissingSegment(endPosition), onListed, scheduleListing);
     }
 
     private void verifyBatch(long position, long limitPosition) {

@@ -68,6 +68,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         handover = new Handover(state, primaryRole, election, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
+        new DeletionDetector(loop, disk, storage);
         peerSet.start();
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
     }

@@ -14,6 +14,7 @@ import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
@@ -73,9 +74,7 @@ final class NodeRunner {
 
     void runTradingDay(AdminService admin, BooleanSupplier isStopRequested) throws IOException {
         if (nodeConfig.kind().isReplicated()) {
-            version.directory()
-                    .findArchiveDirectory(nodeConfig)
-                    .ifPresent(archive -> ArchiveLink.attachArchive(dataDirectory, archive));
+            ArchiveLink.attachArchive(dataDirectory, version.directory().findArchiveDirectory(nodeConfig));
         }
         LOG.info(
                 "starting {} on trading day {}: pid {}, data directory {}, spin {} ns",
@@ -103,7 +102,12 @@ final class NodeRunner {
         httpServices.collectGarbage();
         CpuAffinity affinity = pinThreads(matcherExecutor);
 
-        loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
+        try {
+            loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
+        } catch (DataDeletedException e) {
+            LOG.error("{}; starting again to rebuild this replica from its peers", e.getMessage());
+            hasEnded = true;
+        }
         if (!hasEnded) {
             drainNode(node);
         }
@@ -129,13 +133,12 @@ final class NodeRunner {
             }
         }
         monitor.warmUp();
-        // Loads the native library now rather than in the first surge.
-        PageCache.evictFile(dataDirectory);
     }
 
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {
         loop.setNodeIdentity(startConfig.getNodeIdentity(nodeConfig));
-        Disk disk = new FileSystemDisk(dataDirectory, PageCache::evictFile);
+        loop.loadNativeLibraries();
+        Disk disk = new FileSystemDisk(dataDirectory, PageCache.loadControl());
         return switch (nodeConfig.kind()) {
             case REPLICA -> new ReplicaNode(loop, disk, startConfig, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);

@@ -3,60 +3,98 @@ package com.wakefield.wex.server;
 import com.sun.jna.FunctionMapper;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
+import com.wakefield.wex.transport.system.PageCacheControl;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.agrona.UnsafeApi;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Returns files' pages to the kernel. A log that kept them would use up the recently used free memory. Every allocation
- * on the machine, even that of a socket buffer, could then wait milliseconds for reclaim or for the hypervisor.
- */
-final class PageCache {
+/** Controls Linux's page cache through the C library. */
+final class PageCache implements PageCacheControl {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
     private static final long CHUNK_LENGTH = 4 << 20;
     private static final int O_RDONLY = 0;
+    private static final int ENOSYS = 38;
+    private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_DONTNEED = 4;
-    private static final @Nullable CLibrary C_LIBRARY = loadLibrary();
+    private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+
+    private final CLibrary library;
+    private final long channelDescriptorOffset;
+    private final long descriptorNumberOffset;
 
     private interface CLibrary extends Library {
         int open(String path, int flags);
 
         int posixFadvise(int descriptor, long offset, long length, int advice);
 
+        int syncFileRange(int descriptor, long offset, long length, int flags);
+
         int close(int descriptor);
     }
 
-    private PageCache() {}
+    private PageCache() throws ReflectiveOperationException {
+        FunctionMapper snakeCase =
+                (unused, method) -> method.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT);
+        library = Native.load("c", CLibrary.class, Map.of(Library.OPTION_FUNCTION_MAPPER, snakeCase));
+        channelDescriptorOffset = UnsafeApi.objectFieldOffset(
+                Class.forName("sun.nio.ch.FileChannelImpl").getDeclaredField("fd"));
+        descriptorNumberOffset = UnsafeApi.objectFieldOffset(FileDescriptor.class.getDeclaredField("fd"));
+        // Calls with an invalid descriptor link the functions now, rather than in the first surge.
+        library.posixFadvise(-1, 0, 0, POSIX_FADV_RANDOM);
+        library.syncFileRange(-1, 0, 0, 0);
+    }
 
-    /**
-     * Evicts the clean pages of the file at {@code path}, if it exists, and starts to write the dirty ones, which a
-     * later call evicts. This can block on the disk.
-     */
-    @SuppressWarnings("ThreadPriorityCheck") // The yield lets an event loop on the same CPU run between chunks.
-    static void evictFile(Path path) {
-        if (C_LIBRARY != null) {
-            int descriptor = C_LIBRARY.open(path.toString(), O_RDONLY);
-            if (descriptor >= 0) {
-                long fileLength = path.toFile().length();
-                for (long offset = 0; offset < fileLength; offset += CHUNK_LENGTH) {
-                    C_LIBRARY.posixFadvise(descriptor, offset, CHUNK_LENGTH, POSIX_FADV_DONTNEED);
-                    Thread.yield();
-                }
-                C_LIBRARY.close(descriptor);
-            }
+    static PageCacheControl loadControl() {
+        try {
+            return new PageCache();
+        } catch (LinkageError | ReflectiveOperationException e) {
+            LOG.warn("cannot control the page cache, which can raise tail latency: {}", e.toString());
+            return PORTABLE;
         }
     }
 
-    private static @Nullable CLibrary loadLibrary() {
-        try {
-
-            FunctionMapper names = (library, method) -> method.getName().replace("posixF", "posix_f");
-            return Native.load("c", CLibrary.class, Map.of(Library.OPTION_FUNCTION_MAPPER, names));
-        } catch (UnsatisfiedLinkError e) {
-            LOG.warn("old logs stay in the page cache, which can raise tail latency: {}", e.getMessage());
-            return null;
+    /**
+     * A log that kept its pages would use up the recently used free memory. Every allocation on the machine, even that
+     * of a socket buffer, could then wait milliseconds for reclaim or for the hypervisor.
+     */
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // The yield lets an event loop on the same CPU run between chunks.
+    public void evictFile(Path path) {
+        int descriptor = library.open(path.toString(), O_RDONLY);
+        if (descriptor >= 0) {
+            long fileLength = path.toFile().length();
+            for (long offset = 0; offset < fileLength; offset += CHUNK_LENGTH) {
+                library.posixFadvise(descriptor, offset, CHUNK_LENGTH, POSIX_FADV_DONTNEED);
+                Thread.yield();
+            }
+            library.close(descriptor);
         }
+    }
+
+    /** Unlike a sync, this neither commits the file system's journal nor flushes the device's cache. */
+    @Override
+    public void writeBack(FileChannel channel) throws IOException {
+        if (library.syncFileRange(getDescriptor(channel), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+            int errorNumber = Native.getLastError();
+            if (errorNumber != ENOSYS) {
+                throw new IOException("sync_file_range has failed with errno " + errorNumber);
+            }
+            channel.force(false);
+        }
+    }
+
+    @Override
+    public void disableReadAhead(FileChannel channel) {
+        library.posixFadvise(getDescriptor(channel), 0, 0, POSIX_FADV_RANDOM);
+    }
+
+    private int getDescriptor(FileChannel channel) {
+        return UnsafeApi.getInt(UnsafeApi.getReference(channel, channelDescriptorOffset), descriptorNumberOffset);
     }
 }

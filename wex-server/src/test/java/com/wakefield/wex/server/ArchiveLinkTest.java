@@ -7,9 +7,13 @@ import com.wakefield.wex.replication.log.SegmentArchiver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveLinkTest {
     @TempDir
@@ -37,16 +41,42 @@ class ArchiveLinkTest {
     @Test
     void shouldRefuseALinkToAnotherArchiveRootOrToAMissingDirectory() throws IOException {
         Path archive = attachArchive();
-        assertThatThrownBy(() -> ArchiveLink.attachArchive(dataDirectory, parent.resolve("other")))
+        assertThatThrownBy(() -> ArchiveLink.attachArchive(dataDirectory, Optional.of(parent.resolve("other"))))
                 .hasMessageContaining("which archive_root requires");
 
-        Files.delete(archive);
+        IoUtil.delete(archive.toFile(), false);
 
         assertThatThrownBy(this::attachArchive).hasMessageContaining("mount the archive");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void shouldGiveACopyAnArchiveOfItsOwnWithTheSegmentsThatItHadArchived(
+            boolean hasArchiveRoot, boolean hasOwnerFile, @TempDir Path copy) throws IOException {
+        Path archive = attachArchive();
+        for (int index = 0; index < 4; index++) {
+            Files.writeString(archive.resolve("journal-000000000000000" + index + ".log.zst"), "original");
+        }
+        if (!hasOwnerFile) {
+            Files.delete(archive.resolve(ArchiveLink.OWNER_FILE_NAME));
+        }
+        Files.createFile(copy.resolve("journal-0000000000000002.log"));
+        Path link = Files.createSymbolicLink(copy.resolve(SegmentArchiver.DIRECTORY_NAME), archive);
+
+        ArchiveLink.attachArchive(copy, hasArchiveRoot ? Optional.of(parent) : Optional.empty());
+
+        assertThat(link.toRealPath()).isNotEqualTo(archive.toRealPath());
+        assertThat(link.toFile().list())
+                .containsExactlyInAnyOrder(
+                        "journal-0000000000000000.log.zst",
+                        "journal-0000000000000001.log.zst",
+                        ArchiveLink.OWNER_FILE_NAME);
+        assertThat(link.resolve("journal-0000000000000001.log.zst")).hasContent("original");
+        assertThat(archive.resolve("journal-0000000000000003.log.zst")).hasContent("original");
+    }
+
     private Path attachArchive() throws IOException {
-        ArchiveLink.attachArchive(dataDirectory, parent);
+        ArchiveLink.attachArchive(dataDirectory, Optional.of(parent));
         return Files.readSymbolicLink(dataDirectory.resolve(SegmentArchiver.DIRECTORY_NAME));
     }
 }

@@ -7,6 +7,7 @@ import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.replication.ReplicaStoppedException;
 import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -14,6 +15,7 @@ import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
+import java.nio.file.NoSuchFileException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +175,9 @@ final class ClusterNode extends SupervisedProcess {
                 && message.contains("has been replaced")
                 && config.generation() > 1) {
             RunLog.record(getName(), "stopped: the machine has been replaced");
+        } else if (isDamaged()
+                && (failure instanceof DataDeletedException || failure.getCause() instanceof NoSuchFileException)) {
+            RunLog.record(getName(), "stopped: its files were deleted");
         } else if (isDamaged() && message.contains("is damaged; restart")) {
             RunLog.record(getName(), "stopped: an unsaved entry is damaged");
         } else {

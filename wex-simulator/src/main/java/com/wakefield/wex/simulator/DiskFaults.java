@@ -63,6 +63,12 @@ final class DiskFaults {
         }
     }
 
+    /** The node keeps running on its open files until it notices. */
+    void deleteFiles(ClusterNode node) {
+        node.markDamaged();
+        node.getDisk().wipe();
+    }
+
     void fillDisk(SimulatedDisk disk) {
         disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(2_000));
         undoSchedule.add(() -> disk.setCapacityBytes(Long.MAX_VALUE));

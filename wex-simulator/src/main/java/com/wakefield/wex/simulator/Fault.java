@@ -18,6 +18,7 @@ enum Fault {
     SLOW_DISK(Target.NODE),
     SLOW_WORKERS(Target.NODE),
     GRACEFUL_STOP(Target.NODE),
+    DELETED_FILES(Target.REPLICA),
     STALLED_SYNCS(Target.REPLICA),
     BLOCKED_WRITES(Target.REPLICA),
     FAILED_SYNC(Target.REPLICA),

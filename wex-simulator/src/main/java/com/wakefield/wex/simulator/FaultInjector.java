@@ -66,6 +66,7 @@ final class FaultInjector {
             case BIT_FLIP -> diskFaults.flipBits((ClusterNode) target);
             case FULL_DISK -> diskFaults.fillDisk(((ClusterNode) target).getDisk());
             case SLOW_DISK -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), drawLatencyNs() / 4);
+            case DELETED_FILES -> diskFaults.deleteFiles((ClusterNode) target);
             case STALLED_SYNCS -> diskFaults.stallSyncs(((ClusterNode) target).getDisk(), 30 * drawLatencyNs());
             case BLOCKED_WRITES -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), 3 * drawLatencyNs());
             case FAILED_SYNC -> diskFaults.failNextSync(((ClusterNode) target).getDisk());
@@ -119,7 +120,7 @@ final class FaultInjector {
                     RETRY_AND_RECONNECT -> target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
-            case EMPTY_DISK, BIT_FLIP -> mayLoseData(target);
+            case EMPTY_DISK, BIT_FLIP, DELETED_FILES -> mayLoseData(target);
             case OLD_DISK -> mayLoseData(target) && diskFaults.hasImage((ClusterNode) target);
             case REPLACE_MACHINE -> mayLoseData(target) && target.isRunning();
             default -> true;

@@ -4,6 +4,7 @@ import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Node;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Reads a node's metrics for a test. */
 public final class RecordedMetrics implements MetricSink {
@@ -13,8 +14,13 @@ public final class RecordedMetrics implements MetricSink {
 
     /** Returns the values by name and labels, joined with spaces as in "inputs partition 0". */
     public static Map<String, Double> collectFrom(Node node) {
+        return recordMetrics(node::collectMetrics);
+    }
+
+    /** Like {@link #collectFrom}, for a part of a node. */
+    public static Map<String, Double> recordMetrics(Consumer<MetricSink> collector) {
         RecordedMetrics metrics = new RecordedMetrics();
-        node.collectMetrics(metrics);
+        collector.accept(metrics);
         return metrics.valuesBySeries;
     }
 

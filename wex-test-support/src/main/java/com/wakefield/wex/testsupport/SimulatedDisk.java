@@ -184,7 +184,7 @@ public final class SimulatedDisk implements Disk {
         revertDirectory();
     }
 
-    /** Deletes all files. No running process may be using the disk. */
+    /** Deletes all files. Open handles remain usable. */
     public void wipe() {
         restoreImage(new Image());
     }

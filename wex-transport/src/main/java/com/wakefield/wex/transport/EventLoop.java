@@ -234,6 +234,11 @@ public final class EventLoop implements AutoCloseable {
         return nowNs;
     }
 
+    /** Loads what a paced connection would otherwise load on first use, in the middle of trading. */
+    public void loadNativeLibraries() {
+        getCompressor();
+    }
+
     /** The first call loads a native library, which a loop without paced connections does not need. */
     FrameCompressor getCompressor() {
         if (compressor == null) {

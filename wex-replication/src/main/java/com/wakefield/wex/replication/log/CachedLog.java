@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -77,6 +78,23 @@ public abstract class CachedLog implements AutoCloseable {
             return onComplete;
         };
         failures.submit(Job.REPAIR, ioWorker, () -> accessFiles(task), Runnable::run, onFailure);
+    }
+
+    /** Returns whether a segment that starts before {@code position} has no file. This blocks on the archive. */
+    public final boolean hasMissingSegment(long position) {
+        return directory.hasMissingSegment(position);
+    }
+
+    /**
+     * Returns the name of the file with the written byte at {@code position}, if it is gone and was never compressed.
+     */
+    public final Optional<String> findDeletedRawFile(long position) {
+        Disk disk = directory.getDisk();
+        // The order follows the steps of a compression.
+        return Optional.of(directory.getRawName(position))
+                .filter(name -> !disk.exists(name)
+                        && !disk.exists(directory.getCompressedName(position))
+                        && !directory.mayBeCompressed(position));
     }
 
     public final BackgroundFailures getFailures() {

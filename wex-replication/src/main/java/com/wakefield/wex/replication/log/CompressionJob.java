@@ -23,7 +23,9 @@ final class CompressionJob {
     private final RecordBuffer records;
     private final byte[] block;
     private final byte[] frame;
+    private final RecordBuffer spanningRecord = new RecordBuffer(LogRecord.MAX_LENGTH);
     private long recordPosition;
+    private boolean hasSpanningRecord;
     private int blockNumber;
     private int blockLength;
 
@@ -39,6 +41,17 @@ final class CompressionJob {
         this.frame = new byte[(int) Zstd.compressBound(block.length)];
         this.records = new RecordBuffer(block.length + LogRecord.MAX_LENGTH);
         deleteTemporaryFile();
+    }
+
+    /**
+     * Returns the job for the next segment. It does not read this one, which may be in an unavailable archive by then.
+     */
+    CompressionJob createSuccessor() {
+        CompressionJob successor = new CompressionJob(directory, endPosition, recordPosition);
+        if (hasSpanningRecord) {
+            successor.keepSpanningRecord(spanningRecord.getRecord(0));
+        }
+        return successor;
     }
 
     long getSegmentPosition() {
@@ -62,6 +75,9 @@ final class CompressionJob {
                 DiskFile target = disk.open(temporaryName);
                 ZstdCompressCtx compressor =
                         new ZstdCompressCtx().setLevel(ZSTD_LEVEL).setChecksum(true)) {
+            if (hasSpanningRecord) {
+                copyRecord(spanningRecord.getRecord(0), compressor, target);
+            }
             while (getCopiedPosition() < endPosition) {
                 int length = records.load(source, recordPosition, Long.MAX_VALUE);
                 if (length == 0) {
@@ -96,9 +112,17 @@ final class CompressionJob {
                 writeBlock(compressor, target);
             }
         }
+        hasSpanningRecord = false;
         if (record.getEndPosition() <= endPosition) {
             recordPosition = record.getEndPosition();
+        } else {
+            keepSpanningRecord(record);
         }
+    }
+
+    private void keepSpanningRecord(LogRecord record) {
+        spanningRecord.getBuffer().putBytes(0, record.getBuffer(), record.getOffset(), record.getLength());
+        hasSpanningRecord = true;
     }
 
     private void writeBlock(ZstdCompressCtx compressor, DiskFile target) {

@@ -13,7 +13,6 @@ public final class JournalCopier implements AutoCloseable {
     private final JournalIndex index = new JournalIndex();
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH + LogRecord.MAX_LENGTH);
     private int batchLength;
-    private long lastTimestampNs;
 
     public JournalCopier(Disk target, LogSizes sizes) {
         this.sizes = sizes;
@@ -39,7 +38,7 @@ public final class JournalCopier implements AutoCloseable {
                 input.capacity(),
                 index.getEndPosition(),
                 epoch,
-                Math.max(wallClockNs, lastTimestampNs),
+                wallClockNs,
                 index.getLastChecksum());
         index.add(entry);
         extendBatch(entry);
@@ -55,7 +54,6 @@ public final class JournalCopier implements AutoCloseable {
     }
 
     private void extendBatch(LogRecord entry) {
-        lastTimestampNs = entry.getTimestampNs();
         batchLength += entry.getLength();
         if (batchLength >= RecordBuffer.BATCH_LENGTH) {
             writeBatch();

@@ -4,9 +4,11 @@ import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.IoScheduler;
 import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,20 @@ public final class SegmentArchiver {
         this.failures = failures;
     }
 
+    /** Frees the name {@code name} in {@code archive}. Archived data is never replaced or deleted, even if damaged. */
+    static void setAside(Disk archive, String name) {
+        if (archive.exists(name)) {
+            String newName = IntStream.iterate(1, number -> number + 1)
+                    .mapToObj(number -> name + ".superseded-" + number)
+                    .filter(candidate -> !archive.exists(candidate))
+                    .findFirst()
+                    .orElseThrow();
+            archive.rename(name, newName);
+            archive.syncDirectory();
+            LOG.info("renamed {} in {} to {}", name, archive, newName);
+        }
+    }
+
     /** Starts to move the compressed segments that start before {@code limitPosition}. */
     void moveSegments(long limitPosition) {
         requestedPosition = limitPosition;
@@ -55,6 +71,7 @@ public final class SegmentArchiver {
     private boolean moveSegment(long limitPosition) {
         Optional<Disk> archive = directory.findArchive();
         if (archive.isEmpty()) {
+            directory.requireNoBrokenArchiveLink();
             return false;
         }
         long segmentPosition = directory
@@ -70,19 +87,52 @@ public final class SegmentArchiver {
     }
 
     private void moveFile(DiskFile source, String name, Disk archive) {
+        try (source) {
+            if (!hasSameContent(source, archive, name)) {
+                copyFile(source, archive, name);
+            }
+        }
+        archive.syncDirectory();
+        // This verifies the copy, and keeps a segment that was repaired and compressed again in the meantime.
+        try (DiskFile local = directory.getDisk().openReadOnly(name).orElse(null)) {
+            if (local != null && !hasSameContent(local, archive, name)) {
+                throw new IllegalStateException("the copy of " + name + " in " + archive + " differs from its source");
+            }
+        }
+        directory.getDisk().delete(name);
+        LOG.debug("moved {} to the archive", name);
+    }
+
+    private void copyFile(DiskFile source, Disk archive, String name) {
         String temporaryName = directory.getTemporaryName("archiving");
-        try (source;
-                DiskFile target = archive.open(temporaryName)) {
-            ByteBuffer chunk = ByteBuffer.allocate(BlockIndex.BLOCK_LENGTH);
+        archive.delete(temporaryName);
+        try (DiskFile target = archive.open(temporaryName)) {
+            ByteBuffer chunk = ByteBuffer.allocate(IoScheduler.CHUNK_LENGTH);
             for (long fileOffset = 0; source.read(chunk.clear(), fileOffset) > 0; fileOffset += chunk.limit()) {
                 target.write(chunk.flip(), fileOffset);
             }
-            target.truncate(source.getSize());
             target.sync();
         }
+        setAside(archive, name);
         archive.rename(temporaryName, name);
-        archive.syncDirectory();
-        directory.getDisk().delete(name);
-        LOG.debug("moved {} to the archive", name);
+    }
+
+    private static boolean hasSameContent(DiskFile source, Disk archive, String name) {
+        try (DiskFile archived = archive.openReadOnly(name).orElse(null)) {
+            if (archived == null || archived.getSize() != source.getSize()) {
+                return false;
+            }
+            ByteBuffer expected = ByteBuffer.allocate(IoScheduler.CHUNK_LENGTH);
+            ByteBuffer actual = ByteBuffer.allocate(IoScheduler.CHUNK_LENGTH);
+            for (long fileOffset = 0; source.read(expected.clear(), fileOffset) > 0; fileOffset += expected.limit()) {
+                archived.read(actual.clear(), fileOffset);
+                if (!expected.flip().equals(actual.flip())) {
+                    return false;
+                }
+            }
+            // An operator may have copied the file without a sync.
+            archived.sync();
+            return true;
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.github.luben.zstd.util.Native;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
@@ -40,6 +41,8 @@ public final class SegmentCompressor {
 
     /** {@code archiveWorker} is separate, so that an archive that hangs does not stop the compression. */
     public SegmentCompressor(CachedLog log, Worker worker, Worker archiveWorker) {
+        // If the library is unusable, the start fails, rather than all three replicas at their first full segment.
+        Native.load();
         this.log = log;
         this.directory = log.getPacedDirectory();
         this.archiver = new SegmentArchiver(directory, archiveWorker, log.getFailures());
@@ -84,10 +87,9 @@ public final class SegmentCompressor {
         if (segmentPosition >= limitPosition) {
             return Optional.empty();
         }
-        // The predecessor may already be in an archive that cannot be read.
         if (completedJob != null
                 && completedJob.getSegmentPosition() + directory.getSegmentLength() == segmentPosition) {
-            return Optional.of(new CompressionJob(directory, segmentPosition, completedJob.getRecordPosition()));
+            return Optional.of(completedJob.createSuccessor());
         }
         for (; segmentPosition > 0; segmentPosition -= directory.getSegmentLength()) {
             try (CompressedSegment previous =

@@ -1,12 +1,18 @@
 package com.wakefield.wex.replication.log;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.IoScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -70,6 +76,25 @@ final class SegmentDirectory {
 
     Optional<Disk> findArchive() {
         return disk.findSubdirectory(SegmentArchiver.DIRECTORY_NAME);
+    }
+
+    /** Call this if there is no archive. Throws if one is configured, as when its volume is not mounted. */
+    void requireNoBrokenArchiveLink() {
+        if (disk.listFiles().contains(SegmentArchiver.DIRECTORY_NAME)
+                && findArchive().isEmpty()) {
+            throw new UncheckedIOException(new IOException(
+                    SegmentArchiver.DIRECTORY_NAME + " in " + disk + " is not a directory; mount the archive"));
+        }
+    }
+
+    /** Returns whether a segment that starts before {@code endPosition} exists in no form. */
+    boolean hasMissingSegment(long endPosition) {
+        // Listing the forms in the order of their transitions finds a segment that is being moved.
+        Set<Long> positions = listRawSegments().boxed().collect(toCollection(HashSet::new));
+        getLocations().forEach(location -> listCompressedSegments(location).forEach(positions::add));
+        requireNoBrokenArchiveLink();
+        return LongStream.iterate(0, position -> position < endPosition, position -> position + segmentLength)
+                .anyMatch(position -> !positions.contains(position));
     }
 
     int getSegmentLength() {
@@ -188,7 +213,11 @@ final class SegmentDirectory {
             for (Disk location : getLocations()) {
                 listCompressedSegments(location)
                         .filter(segmentPosition -> segmentPosition >= firstSegmentPosition)
-                        .forEach(segmentPosition -> location.delete(getCompressedName(segmentPosition)));
+                        .mapToObj(this::getCompressedName)
+                        .forEach(
+                                location.equals(disk)
+                                        ? disk::delete
+                                        : name -> SegmentArchiver.setAside(location, name));
                 location.syncDirectory();
             }
             recordTransition(firstSegmentPosition);

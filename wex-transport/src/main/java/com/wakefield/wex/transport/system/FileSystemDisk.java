@@ -15,23 +15,21 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A directory of the file system. */
 public final class FileSystemDisk implements DiskTree {
     private final Path directory;
-    private final Consumer<Path> cacheEvictor;
+    private final PageCacheControl pageCache;
 
     /** Opens {@code directory}, and creates it if it does not exist. */
     public FileSystemDisk(Path directory) {
-        this(directory, path -> {});
+        this(directory, PageCacheControl.PORTABLE);
     }
 
-    /** Opens {@code directory} with an implementation of {@link #evictFromCache}, for which the JDK has no API. */
-    public FileSystemDisk(Path directory, Consumer<Path> cacheEvictor) {
+    public FileSystemDisk(Path directory, PageCacheControl pageCache) {
         this.directory = directory;
-        this.cacheEvictor = cacheEvictor;
+        this.pageCache = pageCache;
         try {
             // Before Java 20, createDirectories can refuse a symbolic link to a directory.
             if (!Files.isDirectory(directory)) {
@@ -47,7 +45,7 @@ public final class FileSystemDisk implements DiskTree {
         Path path = directory.resolve(name);
         try {
             return new FileSystemFile(
-                    path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                    path, pageCache, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         } catch (IOException e) {
             throw describeFailure("open", path, e);
         }
@@ -57,7 +55,7 @@ public final class FileSystemDisk implements DiskTree {
     public Optional<DiskFile> openReadOnly(String name) {
         Path path = directory.resolve(name);
         try {
-            return Optional.of(new FileSystemFile(path, StandardOpenOption.READ));
+            return Optional.of(new FileSystemFile(path, pageCache, StandardOpenOption.READ));
         } catch (NoSuchFileException e) {
             return Optional.empty();
         } catch (IOException e) {
@@ -67,7 +65,9 @@ public final class FileSystemDisk implements DiskTree {
 
     @Override
     public Optional<Disk> findSubdirectory(String name) {
-        return Optional.of(directory.resolve(name)).filter(Files::isDirectory).map(FileSystemDisk::new);
+        return Optional.of(directory.resolve(name))
+                .filter(Files::isDirectory)
+                .map(path -> new FileSystemDisk(path, pageCache));
     }
 
     @Override
@@ -162,7 +162,7 @@ public final class FileSystemDisk implements DiskTree {
 
     @Override
     public void evictFromCache(String name) {
-        cacheEvictor.accept(directory.resolve(name));
+        pageCache.evictFile(directory.resolve(name));
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.wakefield.wex.transport.system;
 
 import com.wakefield.wex.transport.DiskFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
@@ -11,10 +12,12 @@ import org.agrona.CloseHelper;
 /** A file of a {@link FileSystemDisk}. */
 final class FileSystemFile implements DiskFile {
     private final Path path;
+    private final PageCacheControl pageCache;
     private final FileChannel channel;
 
-    FileSystemFile(Path path, OpenOption... options) throws IOException {
+    FileSystemFile(Path path, PageCacheControl pageCache, OpenOption... options) throws IOException {
         this.path = path;
+        this.pageCache = pageCache;
         this.channel = FileChannel.open(path, options);
     }
 
@@ -70,17 +73,32 @@ final class FileSystemFile implements DiskFile {
         try {
             channel.force(false);
         } catch (IOException e) {
-            throw FileSystemDisk.describeFailure("sync", path, e);
+            throw onWriteBackFailure(e);
         }
     }
 
     @Override
     public void writeBack() {
-        sync();
+        try {
+            pageCache.writeBack(channel);
+        } catch (IOException e) {
+            throw onWriteBackFailure(e);
+        }
+    }
+
+    @Override
+    public void disableReadAhead() {
+        pageCache.disableReadAhead(channel);
     }
 
     @Override
     public void close() {
         CloseHelper.quietClose(channel);
+    }
+
+    /** Linux marks the pages that it could not write as clean. Without them, readers see what the disk really holds. */
+    private UncheckedIOException onWriteBackFailure(IOException cause) {
+        pageCache.evictFile(path);
+        return FileSystemDisk.describeFailure("sync", path, cause);
     }
 }

@@ -1,0 +1,205 @@
+package com.wakefield.wex.partition;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.IntConsumer;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends old reports on one gateway connection, one block at a time. Live reports share that connection and both event
+ * loops, so long replays are paced, and the session that is closest to being current goes first.
+ */
+final class ReportReplayer {
+    /** 512,000 reports a second. See journal/io-scheduler.md. */
+    private static final long BLOCK_INTERVAL_NS = MICROSECONDS.toNanos(250);
+
+    /** Lets the gaps of a failover be filled at once. */
+    private static final long MAX_BURST_NS = 32 * BLOCK_INTERVAL_NS;
+
+    /** A replay of at most this many reports is neither paced nor interrupted, so it ends at the live reports. */
+    private static final int MAX_SHORT_REPORT_COUNT = 2 * ReportBlock.CAPACITY;
+
+    private static final long REPAIR_DELAY_NS = MILLISECONDS.toNanos(2);
+
+    private final EventLoop loop;
+    private final Replica<PartitionState> replica;
+    private final ReportListener reportSink;
+    private final IntConsumer endListener;
+    private final PriorityQueue<Replay> replays =
+            new PriorityQueue<>(Comparator.comparingLong(replay -> replay.missingReportCount));
+    private final IntHashSet pacedSessions = new IntHashSet();
+    private final DeltaCodec codec = ReportBlock.createCodec();
+    private final Timer wakeUpTimer;
+    private long nextBlockNs;
+    private @Nullable Replay loadingReplay;
+    private boolean loading;
+
+    private static final class Replay {
+        private final int session;
+        private final long firstSequence;
+        private final long missingReportCount;
+        private @Nullable BlockRange range;
+        private boolean uncached;
+
+        Replay(int session, long firstSequence, long missingReportCount) {
+            this.session = session;
+            this.firstSequence = firstSequence;
+            this.missingReportCount = missingReportCount;
+        }
+
+        boolean isPaced() {
+            return missingReportCount > MAX_SHORT_REPORT_COUNT;
+        }
+    }
+
+    /** {@code endListener} gets the session of each replay that has ended. */
+    ReportReplayer(
+            EventLoop loop, Replica<PartitionState> replica, ReportListener reportSink, IntConsumer endListener) {
+        this.loop = loop;
+        this.replica = replica;
+        this.reportSink = reportSink;
+        this.endListener = endListener;
+        this.wakeUpTimer = loop.createTimer(() -> {});
+    }
+
+    /** Queues one batch of reports from {@code nextReportSequence}, which must exist in {@code engine}. */
+    void addReplay(MatchingEngine engine, int session, long nextReportSequence) {
+        long firstSequence = engine.skipUnusedSequences(session, nextReportSequence);
+        long reportCount =
+                Recoveries.getOrdinal(engine.getLastReportSequence(session)) - Recoveries.getOrdinal(firstSequence) + 1;
+        Replay replay = new Replay(session, firstSequence, reportCount);
+        replays.add(replay);
+        if (replay.isPaced()) {
+            pacedSessions.add(session);
+        }
+    }
+
+    void cancelReplays(int session) {
+        replays.removeIf(replay -> replay.session == session);
+        pacedSessions.remove(session);
+        if (loadingReplay != null && loadingReplay.session == session) {
+            loadingReplay = null;
+        }
+    }
+
+    /** A session that trades while it replays gets twice its own rate in addition, or it might never catch up. */
+    void onLiveReport(int session) {
+        if (!pacedSessions.isEmpty() && pacedSessions.contains(session)) {
+            nextBlockNs -= 2 * BLOCK_INTERVAL_NS / ReportBlock.CAPACITY;
+        }
+    }
+
+    /** Takes the next step of the first replay, if one is due, and returns whether it did. */
+    boolean advanceReplay() {
+        Replay replay = replays.peek();
+        if (replay == null) {
+            return false;
+        }
+        if (replay.range == null) {
+            return loadBlocks(replay);
+        }
+        if (!replay.isPaced()) {
+            replay.range.getBlocks().forEach(block -> sendBlock(replay, block));
+            replay.range.getBlocks().clear();
+        } else if (!replay.range.getBlocks().isEmpty()) {
+            if (!tryReserveBlock()) {
+                return false;
+            }
+            sendBlock(replay, replay.range.getBlocks().remove());
+        }
+        if (replay.range.getBlocks().isEmpty()) {
+            replays.remove();
+            finishReplay(replay, replay.range);
+        }
+        return true;
+    }
+
+    private boolean tryReserveBlock() {
+        long nowNs = loop.getNowNs();
+        if (nextBlockNs > nowNs) {
+            wakeUpTimer.schedule(nextBlockNs - nowNs);
+            return false;
+        }
+        nextBlockNs = Math.max(nextBlockNs, nowNs - MAX_BURST_NS) + BLOCK_INTERVAL_NS;
+        return true;
+    }
+
+    private boolean loadBlocks(Replay replay) {
+        if (loading && replay.uncached) {
+            return false;
+        }
+        OutputLog log = replica.getOutputLog();
+        BlockRange range =
+                replica.getDrainedStateMachine().getReports(replay.session).findBlocks(replay.firstSequence);
+        if (range.load(
+                position -> log.isCached(position) ? Optional.of(log.getCachedRecord(position)) : Optional.empty())) {
+            replay.range = range;
+            return true;
+        }
+        replay.uncached = true;
+        if (loading) {
+            return false;
+        }
+        loadingReplay = replays.remove();
+        loading = true;
+        log.readFiles(files -> loadFromDisk(range, files), false, complete -> onLoaded(replay, range, complete));
+        return true;
+    }
+
+    private static boolean loadFromDisk(BlockRange range, SegmentFiles files) {
+        RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + ReportBlock.MAX_LENGTH);
+        return range.load(position -> records.load(files, position, Long.MAX_VALUE) > 0
+                ? Optional.of(records.getRecord(0))
+                : Optional.empty());
+    }
+
+    private void onLoaded(Replay replay, BlockRange range, boolean complete) {
+        loading = false;
+        if (replay != loadingReplay) {
+            return;
+        }
+        loadingReplay = null;
+        if (complete) {
+            replay.range = range;
+            replays.add(replay);
+        } else {
+            // The gateway asks again when it gets a status without the reports.
+            replica.getOutputLog().reportDamage(range.getNextPosition());
+            pacedSessions.remove(replay.session);
+            loop.createTimer(() -> endListener.accept(replay.session)).schedule(REPAIR_DELAY_NS);
+        }
+    }
+
+    private void finishReplay(Replay replay, BlockRange range) {
+        pacedSessions.remove(replay.session);
+        PartitionState state = replica.getDrainedStateMachine();
+        if (range.getEndIndex() == state.getReports(replay.session).getSealedBlockCount()) {
+            sendBlock(replay, state.copyOpenBlock(replay.session));
+        }
+        endListener.accept(replay.session);
+    }
+
+    private void sendBlock(Replay replay, ReportBlock block) {
+        block.decode(codec, report -> {
+            if (report.reportSequence() >= replay.firstSequence) {
+                reportSink.onReport(report);
+            }
+        });
+    }
+}
