@@ -73,7 +73,7 @@ final class RetryQueue {
      * @param isNew whether a mass cancel is not the application's retry of an earlier one, so that it covers every
      *     earlier order whatever a partition's mark is
      */
-    RequestDecoder add(RequestDecoder request, boolean isNew, long nowNs) {
+    StoredRequest add(RequestDecoder request, boolean isNew, long nowNs) {
         long requestId = getNextRequestId();
         if (request.action() != Action.CANCEL) {
             if (request.orderId() > highestOrderId) {
@@ -86,11 +86,11 @@ final class RetryQueue {
         if (request.action() == Action.MASS_CANCEL) {
             massCancelsByRequestId.put(requestId, new MassCancel(Requests.isForAllPartitions(request), isNew));
         }
-        return requests.add(request, nowNs);
+        return requests.add(request, nowNs, highestOrderId);
     }
 
     /** Appends the newest request to {@code connection}, which has all earlier ones. */
-    void send(RequestDecoder request, Connection connection, int loginNumber) {
+    void send(StoredRequest request, Connection connection, int loginNumber) {
         appendRequest(request, connection, loginNumber);
         firstUnsentRequestId = getNextRequestId();
     }
@@ -150,7 +150,7 @@ final class RetryQueue {
                 withdrawals.add(new Withdrawal(request, reasons[index]));
                 continue;
             }
-            appendRequest(request, connection, loginNumber);
+            appendRequest(unanswered.get(index), connection, loginNumber);
             if (isStale) {
                 encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());
             } else if (request.action() == Action.CANCEL && request.quantity() > 0) {
@@ -162,8 +162,13 @@ final class RetryQueue {
         return withdrawals;
     }
 
-    private void appendRequest(RequestDecoder request, Connection connection, int loginNumber) {
+    private void appendRequest(StoredRequest stored, Connection connection, int loginNumber) {
+        RequestDecoder request = stored.getRequest();
         Requests.copy(request, connection.append(encoder).request());
+        if (Requests.isCancel(request.action())) {
+            // The gateway does not know the orders that were withdrawn, or refused on an earlier connection.
+            encoder.highestSentOrderId(stored.getHighestOrderId());
+        }
         MassCancel massCancel =
                 request.action() == Action.MASS_CANCEL ? massCancelsByRequestId.get(request.requestId()) : null;
         if (massCancel != null && massCancel.isNew) {

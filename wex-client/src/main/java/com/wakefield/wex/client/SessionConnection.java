@@ -15,7 +15,6 @@ import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -95,7 +94,7 @@ final class SessionConnection implements ConnectionHandler {
     }
 
     /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
-    void send(RequestDecoder request) {
+    void send(StoredRequest request) {
         if (loggedIn) {
             retryQueue.send(request, connector.getConnection(), loginNumber);
         } else if (!staleOrderTimer.isScheduled()) {

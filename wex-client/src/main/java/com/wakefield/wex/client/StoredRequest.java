@@ -11,7 +11,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class StoredRequest {
     private static final int UNANSWERED_FLAG_OFFSET = RequestDecoder.ENCODED_LENGTH;
     private static final int CREATION_TIME_OFFSET = BitUtil.align(UNANSWERED_FLAG_OFFSET + 1, Long.BYTES);
-    static final int LENGTH = CREATION_TIME_OFFSET + Long.BYTES;
+    private static final int HIGHEST_ORDER_ID_OFFSET = CREATION_TIME_OFFSET + Long.BYTES;
+    static final int LENGTH = HIGHEST_ORDER_ID_OFFSET + Long.BYTES;
 
     private final RequestEncoder encoder = new RequestEncoder();
     private final RequestDecoder decoder = new RequestDecoder();
@@ -22,10 +23,11 @@ final class StoredRequest {
         return this;
     }
 
-    StoredRequest initialize(RequestDecoder request, long requestId, long creationNs) {
+    StoredRequest initialize(RequestDecoder request, long requestId, long creationNs, long highestOrderId) {
         Requests.copy(request, encoder).requestId(requestId);
         encoder.buffer().putByte(encoder.offset() + UNANSWERED_FLAG_OFFSET, (byte) 1);
         encoder.buffer().putLong(encoder.offset() + CREATION_TIME_OFFSET, creationNs);
+        encoder.buffer().putLong(encoder.offset() + HIGHEST_ORDER_ID_OFFSET, highestOrderId);
         return this;
     }
 
@@ -36,6 +38,11 @@ final class StoredRequest {
     /** Returns the monotonic time at which the application made the request. */
     long getCreationNs() {
         return encoder.buffer().getLong(encoder.offset() + CREATION_TIME_OFFSET);
+    }
+
+    /** Returns the highest order ID that the application had used up to this request. */
+    long getHighestOrderId() {
+        return encoder.buffer().getLong(encoder.offset() + HIGHEST_ORDER_ID_OFFSET);
     }
 
     boolean isUnanswered() {

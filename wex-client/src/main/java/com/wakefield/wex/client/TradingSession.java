@@ -155,9 +155,9 @@ public final class TradingSession implements AutoCloseable {
         }
         // The loop's time is old if the application has not run it lately, which matters for an order that must wait.
         long nowNs = connection.isLoggedIn() ? loop.getNowNs() : loop.refreshTime();
-        RequestDecoder stored = retryQueue.add(request, isNew, nowNs);
+        StoredRequest stored = retryQueue.add(request, isNew, nowNs);
         connection.send(stored);
-        return stored.requestId();
+        return stored.getRequest().requestId();
     }
 
     private RequestEncoder startRequest(Action action, long orderId, long symbol, int quantity) {

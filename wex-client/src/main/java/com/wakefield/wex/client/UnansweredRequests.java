@@ -30,11 +30,11 @@ final class UnansweredRequests {
     }
 
     /** Stores {@code request} under the next request ID, and returns a view of the copy. */
-    RequestDecoder add(RequestDecoder request, long nowNs) {
+    StoredRequest add(RequestDecoder request, long nowNs, long highestOrderId) {
         long requestId = getNextRequestId();
         slots.addSlot();
         queuedCount++;
-        return getSlot(requestId).initialize(request, requestId, nowNs).getRequest();
+        return getSlot(requestId).initialize(request, requestId, nowNs, highestOrderId);
     }
 
     /** Removes request {@code requestId} if it is present. */

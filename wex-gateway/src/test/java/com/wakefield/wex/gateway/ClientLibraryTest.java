@@ -84,6 +84,20 @@ class ClientLibraryTest {
                 .containsExactlyInAnyOrder(UNAVAILABLE, MASS_CANCELED, MASS_CANCELED, ACCEPTED);
     }
 
+    @Test
+    void shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn() {
+        restOffer();
+        TestMember member = exchange.connect(createOptions(1, ReplayStart.START_OF_DAY, List.of()));
+
+        member.enter(1, ACME, Side.BUY, 10);
+        member.getSession().cancel(1, ACME);
+        exchange.waitForAnswers(member);
+        member.enter(1, ACME, Side.BUY, 10);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).containsExactly(UNAVAILABLE, NOT_OPEN, DUPLICATE);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld(boolean isCanceled) {
