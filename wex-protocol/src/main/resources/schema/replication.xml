@@ -35,6 +35,7 @@
     <field name="generations" id="10" type="Generations"/>
     <field name="role" id="11" type="ReplicaRole"/>
     <field name="divergentPeerCount" id="12" type="uint8" description="Peers whose stateHash differs."/>
+    <field name="recordedSavedPosition" id="20" type="OptionalInt64" sinceVersion="2" description="Even if lost since."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">
@@ -66,6 +67,7 @@
     <field name="commonEpoch" id="2" type="int64" description="The primary's highest epoch up to lastEpoch."/>
     <field name="position" id="3" type="int64" description="The end of commonEpoch, or the snapshot's position."/>
     <field name="result" id="4" type="FollowResult"/>
+    <field name="commonEpochChecksum" id="5" type="OptionalInt32" sinceVersion="2" description="Of its first entry."/>
   </sbe:message>
 
   <sbe:message name="Append" id="75" description="The payload is zero or more whole, consecutive entries.">

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
  * cluster file, which is all that managing processes needs.
  */
 public record ClusterDirectory(Path path, ClusterFile clusterFile) {
+    /** Holds each replica's record that its set has begun a day. It is outside the data root on purpose. */
+    public static final String START_RECORD_DIRECTORY_NAME = "started";
+
     static final String SECRET_FILE_NAME = "cluster.secret";
     private static final String PID_DIRECTORY_NAME = "run";
 
@@ -139,11 +142,6 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     /** Returns the parent of the nodes' data directories of an earlier day. */
     public Path getPastDayDataRoot(int tradingDay) {
         return getDataRoot().resolve(Integer.toString(tradingDay));
-    }
-
-    /** Returns the directory, outside the data root, in which replicas record that their set has begun a day. */
-    public Path getStartRecordDirectory() {
-        return path.resolve("started");
     }
 
     public Path getLogDirectory() {

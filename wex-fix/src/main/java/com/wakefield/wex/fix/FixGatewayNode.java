@@ -13,10 +13,12 @@ import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.ReplicatedNode;
+import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Endpoint;
@@ -50,12 +52,24 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private @Nullable SessionServer server;
     private long deliveredPosition;
 
-    public FixGatewayNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
-        this(loop, disk, config, node, LogSizes.DEFAULTS, MAX_CL_ORD_ID_COUNT);
+    public FixGatewayNode(
+            EventLoop loop, Disk disk, StartConditions conditions, ClusterConfig config, NodeConfig node) {
+        this(loop, disk, conditions, config, node, LogSizes.DEFAULTS, MAX_CL_ORD_ID_COUNT);
     }
 
     public FixGatewayNode(
             EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes logSizes, int maxClOrdIdCount) {
+        this(loop, disk, StartConditions.withoutRecordDisk(disk), config, node, logSizes, maxClOrdIdCount);
+    }
+
+    private FixGatewayNode(
+            EventLoop loop,
+            Disk disk,
+            StartConditions conditions,
+            ClusterConfig config,
+            NodeConfig node,
+            LogSizes logSizes,
+            int maxClOrdIdCount) {
         int shard = config.getFixShard(node);
         this.loop = loop;
         this.config = config;
@@ -64,10 +78,20 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
                 config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
         this.tlsContext = config.tls().createServerContext(Service.FIX);
         ReplicaOptions options = ReplicaOptions.forNode(config, node, logSizes, PAUSE_TOLERANCE_NS);
-        this.replica = new Replica<>(loop, disk, options, FixState::new, new Listener());
+        this.replica = new Replica<>(loop, disk, options, conditions, FixState::new, new Listener());
         this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
         this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
         loop.addAgent(this::doWork);
+    }
+
+    public static Optional<JournalOrigin> findJournalOrigin(Disk disk, LogSizes logSizes) {
+        return JournalOrigin.find(
+                disk,
+                logSizes,
+                FixState::new,
+                state -> new JournalOrigin(
+                        state.getDay().tradingDay(),
+                        ClusterConfig.formatFixShardName(state.getDay().shard())));
     }
 
     @Override

@@ -7,15 +7,18 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.ReplicatedNode;
+import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +42,24 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
             NodeConfig node,
             LogSizes logSizes,
             @Nullable Executor matcherExecutor) {
+        this(loop, disk, StartConditions.withoutRecordDisk(disk), config, node, logSizes, matcherExecutor);
+    }
+
+    public ReplicaNode(
+            EventLoop loop,
+            Disk disk,
+            StartConditions conditions,
+            ClusterConfig config,
+            NodeConfig node,
+            LogSizes logSizes,
+            @Nullable Executor matcherExecutor) {
         this.config = config;
         this.partition = node.partition();
         this.replica = new Replica<>(
                 loop,
                 disk,
                 ReplicaOptions.forNode(config, node, logSizes, 0),
+                conditions,
                 () -> new PartitionState(matcherExecutor),
                 new Listener());
         this.sequencer = new Sequencer(loop.getClock(), replica, config, partition);
@@ -56,6 +71,16 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 .reserveCapacity(config.settings().reservedOrders());
         loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
         loop.addAgent(this::doWork);
+    }
+
+    public static Optional<JournalOrigin> findJournalOrigin(Disk disk, LogSizes logSizes) {
+        return JournalOrigin.find(
+                disk,
+                logSizes,
+                () -> new PartitionState(null),
+                state -> new JournalOrigin(
+                        state.getEngine().getTradingDay(),
+                        ClusterConfig.formatPartitionName(state.getEngine().getPartition())));
     }
 
     @Override

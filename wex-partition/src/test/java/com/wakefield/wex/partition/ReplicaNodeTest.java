@@ -103,7 +103,7 @@ class ReplicaNodeTest {
         replicas.forEach(replica -> processes.get(replica).crash());
         config = createConfig(2027_01_11);
 
-        assertThatThrownBy(this::startReplicas).hasMessageContaining("belongs to partition 0 on trading day 20270108");
+        assertThatThrownBy(this::startReplicas).hasMessageContainingAll("belongs to partition-0 of", "(20270108), but");
     }
 
     private ClusterConfig createConfig(int tradingDay) {

@@ -30,6 +30,7 @@ final class BackupRole {
     private final Storage<?> storage;
     private final Journal journal;
     private final SnapshotTransfer<?> snapshotTransfer;
+    private final TruncationGuard truncationGuard;
     private final Consumer<String> haltAction;
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAckEncoder ackEncoder = new AppendAckEncoder();
@@ -38,6 +39,7 @@ final class BackupRole {
     private boolean reconciled;
     private boolean awaitingDisk;
     private long recoveryPosition;
+    private long prefixLimitPosition = Long.MAX_VALUE;
     private long primaryStoredPosition;
     private long primarySavedPosition;
     private long acknowledgedPosition;
@@ -47,7 +49,9 @@ final class BackupRole {
             PeerSet peerSet,
             Storage<?> storage,
             SnapshotTransfer<?> snapshotTransfer,
+            TruncationGuard truncationGuard,
             Consumer<String> haltAction) {
+        this.truncationGuard = truncationGuard;
         this.state = state;
         this.peerSet = peerSet;
         this.storage = storage;
@@ -67,6 +71,7 @@ final class BackupRole {
         primary = null;
         reconciled = false;
         awaitingDisk = false;
+        prefixLimitPosition = Long.MAX_VALUE;
         primaryStoredPosition = 0;
         primarySavedPosition = 0;
         acknowledgedPosition = 0;
@@ -106,9 +111,15 @@ final class BackupRole {
         if (peer != primary || response.epoch() != state.getEpoch() || reconciled) {
             return;
         }
-        if (response.result() == FollowResult.TRUNCATE && !storage.getSyncer().isIdle()) {
-            awaitDisk();
-            return;
+        truncationGuard.checkCommonPrefix(peer, response.commonEpoch(), response.commonEpochChecksum());
+        // Nothing is removed until the primary has confirmed that it has the remaining prefix.
+        if (response.result() != FollowResult.TRUNCATE && prefixLimitPosition < journal.getEndPosition()) {
+            if (!storage.getSyncer().isIdle()) {
+                awaitDisk();
+                return;
+            }
+            truncateJournal(peer, prefixLimitPosition);
+            prefixLimitPosition = Long.MAX_VALUE;
         }
         switch (response.result()) {
             case ACCEPTED -> reconciled = true;
@@ -116,7 +127,8 @@ final class BackupRole {
                 JournalEnd ownEnd = journal.getIndex().getEndOfEpoch(response.commonEpoch());
                 // The end of an epoch that this journal lacks need not be the end of one of its entries.
                 boolean hasCommonEpoch = ownEnd.lastEpoch() == response.commonEpoch();
-                truncateJournal(hasCommonEpoch ? Math.min(ownEnd.position(), response.position()) : ownEnd.position());
+                prefixLimitPosition =
+                        hasCommonEpoch ? Math.min(ownEnd.position(), response.position()) : ownEnd.position();
                 sendFollowRequest(peer, true);
             }
             case INSTALL_SNAPSHOT -> {
@@ -170,7 +182,7 @@ final class BackupRole {
     }
 
     private void sendFollowRequest(Peer peer, boolean acceptsSnapshot) {
-        JournalEnd end = storage.getJournalEnd();
+        JournalEnd end = journal.getIndex().getEndAt(Math.min(prefixLimitPosition, journal.getEndPosition()));
         peer.getConnection()
                 .append(new FollowRequestEncoder())
                 .epoch(state.getEpoch())
@@ -179,13 +191,15 @@ final class BackupRole {
                 .acceptsSnapshot(Booleans.encode(acceptsSnapshot));
     }
 
-    private void truncateJournal(long position) {
+    private void truncateJournal(Peer peer, long position) {
         long savedPosition =
                 Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
-        if (position < savedPosition) {
+        // The data of a recovering replica may be foreign, which must not halt the other two.
+        if (position < savedPosition && !state.isRecovering()) {
             haltAction.accept("the primary of epoch " + state.getEpoch() + " lacks the saved entries from position "
                     + position + " to " + savedPosition);
         }
+        truncationGuard.prepareTruncation(peer, position);
         LOG.info("removing the unsaved entries from position {} to {}", position, journal.getEndPosition());
         journal.truncate(position);
         storage.getSyncer().onJournalTruncated();

@@ -235,7 +235,7 @@ final class Election {
                 .count();
         boolean needsColdElection = recoveringPeerCount >= (state.isRecovering() ? 1 : 2);
         boolean canBeCandidate =
-                needsColdElection ? canStartColdElection() && !defersFirstElection() : !state.isRecovering();
+                (needsColdElection ? canStartColdElection() : !state.isRecovering()) && !defersFirstElection();
         // A replica could take no inputs before it has applied its backlog, so until then it only votes.
         if (!canBeCandidate
                 || storage.isStalled(loop.getNowNs())
@@ -252,7 +252,9 @@ final class Election {
 
     /** Lets replica 0 win a day's first election, because a cluster's plan spreads those replicas over its hosts. */
     private boolean defersFirstElection() {
-        firstElectionNs = Math.min(firstElectionNs, loop.getNowNs() + ownIndex * FIRST_ELECTION_DELAY_NS);
+        if (peerSet.getPeers().stream().anyMatch(Peer::hasAnswered)) {
+            firstElectionNs = Math.min(firstElectionNs, loop.getNowNs() + ownIndex * FIRST_ELECTION_DELAY_NS);
+        }
         return state.getEpoch() == 0 && loop.getNowNs() < firstElectionNs;
     }
 
@@ -272,14 +274,24 @@ final class Election {
                         statuses.stream().map(Peer.Status::syncedEnd))
                 .filter(syncedEnd -> syncedEnd.isAfter(ownEnd))
                 .count();
-        if (damagedCount >= 2 && !reportedLostEntries) {
+        long savedPosition = statuses.stream()
+                .mapToLong(Peer.Status::recordedSavedPosition)
+                .reduce(storage.getRecordedSavedPosition(), Math::max);
+        if (ownEnd.position() == 0 && savedPosition > 0) {
+            throw new ReplicaStoppedException(
+                    "cannot elect a primary: this trading day has begun (" + storage.getStartRecord()
+                            + "), but all three journals are empty. Mount or restore the data directories; if they are lost, see wex admin recover-partition");
+        }
+        boolean mayHaveLostEntries = damagedCount >= 2 || savedPosition > ownEnd.position();
+        if (mayHaveLostEntries && !reportedLostEntries) {
             reportedLostEntries = true;
             LOG.error(
-                    "cannot elect a primary: {} journals are damaged, and none is intact after {}; see wex admin recover-partition",
+                    "cannot elect a primary: this journal is the most advanced and ends at {}, but {} once reached further, and position {} was saved; unless this data is from a copy of the cluster, see wex admin recover-partition",
+                    ownEnd,
                     damagedCount,
-                    ownEnd);
+                    savedPosition);
         }
-        return damagedCount < 2;
+        return !mayHaveLostEntries;
     }
 
     private void startBallot(Ballot round, Peer voter) {

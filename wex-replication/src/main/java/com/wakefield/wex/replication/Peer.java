@@ -21,7 +21,13 @@ final class Peer {
     private static final int DELAY_DECAY_DIVISOR = 128;
 
     /** The fields of a PeerStatus message that the protocol acts on. */
-    record Status(long epoch, ReplicaRole role, JournalEnd journalEnd, JournalEnd syncedEnd, long appliedPosition) {}
+    record Status(
+            long epoch,
+            ReplicaRole role,
+            JournalEnd journalEnd,
+            JournalEnd syncedEnd,
+            long appliedPosition,
+            long recordedSavedPosition) {}
 
     private final int index;
     private final ReplicaOptions options;
@@ -139,7 +145,8 @@ final class Peer {
                 message.role(),
                 new JournalEnd(message.lastEpoch(), message.endPosition()),
                 new JournalEnd(message.syncedEpoch(), message.syncedPosition()),
-                message.appliedPosition());
+                message.appliedPosition(),
+                message.recordedSavedPosition());
     }
 
     @Override

@@ -171,6 +171,7 @@ final class PrimaryRole {
                 .append(new FollowResponseEncoder())
                 .epoch(state.getEpoch())
                 .commonEpoch(commonEnd.lastEpoch())
+                .commonEpochChecksum(journal.getIndex().getFirstChecksum(commonEnd.lastEpoch()))
                 .position(commonEnd.position());
         long endPosition = backupEnd.position();
         if (!journal.getIndex().contains(backupEnd)) {

@@ -28,6 +28,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     private static final long MAX_STALENESS_NS = MILLISECONDS.toNanos(400);
 
     private final EventLoop loop;
+    private final ReplicaOptions options;
     private final ReplicaListener listener;
     private final Storage<S> storage;
     private final ReplicaProtocol protocol;
@@ -42,15 +43,25 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
             EventLoop loop,
             Disk disk,
             ReplicaOptions options,
+            StartConditions conditions,
             Supplier<S> stateMachineFactory,
             ReplicaListener listener) {
         HaltMarker.checkAbsent(disk);
+        this.options = options;
         this.loop = loop;
         this.listener = listener;
-        storage = new Storage<>(loop, disk, options, stateMachineFactory);
+        storage = new Storage<>(loop, disk, conditions.recordDisk(), options, stateMachineFactory);
         protocol = new ReplicaProtocol(loop, disk, options, storage, listener, this::stopServing);
         state = protocol.getState();
         peerSet = protocol.getPeerSet();
+        if (conditions.startsRecovered(options) && state.getEpoch() == 0) {
+            state.setRole(ReplicaRole.BACKUP);
+        }
+    }
+
+    /** Returns this replica's options if it is recovered, for the {@link StartConditions} of its next trading day. */
+    public Optional<ReplicaOptions> findRecoveredOptions() {
+        return state.isRecovering() ? Optional.empty() : Optional.of(options);
     }
 
     /** Returns the highest epoch that this replica has adopted. */
@@ -230,7 +241,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         if (isServingPrimary || protocol.isCurrentBackup(nowNs)) {
             staleAfterNs = nowNs + MAX_STALENESS_NS;
         }
-        if (state.isRecovering() || nowNs >= staleAfterNs || (protocol.isDraining() && !isServingPrimary)) {
+        if (state.isRecovering()
+                || !storage.getStartRecord().isDurable()
+                || nowNs >= staleAfterNs
+                || (protocol.isDraining() && !isServingPrimary)) {
             return ReplicaRole.RECOVERING;
         }
         return isServingPrimary ? ReplicaRole.PRIMARY : ReplicaRole.BACKUP;

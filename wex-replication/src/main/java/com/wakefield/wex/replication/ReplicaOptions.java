@@ -1,9 +1,11 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Objects;
  *     one
  */
 public record ReplicaOptions(
+        ClusterDay day,
         String setName,
         List<Endpoint> endpoints,
         int index,
@@ -50,7 +53,8 @@ public record ReplicaOptions(
         List<NodeConfig> replicas =
                 isFixGateway ? config.getFixGateways(config.getFixShard(node)) : config.getReplicas(node.partition());
         return new ReplicaOptions(
-                isFixGateway ? "fix-shard-" + config.getFixShard(node) : "partition-" + node.partition(),
+                config.day(),
+                config.getReplicaSetName(node),
                 replicas.stream()
                         .map(replica -> replica.getEndpoint(Service.REPLICATION))
                         .toList(),
@@ -61,6 +65,14 @@ public record ReplicaOptions(
                 config.settings().snapshotIntervalBytes(),
                 logSizes,
                 pauseToleranceNs);
+    }
+
+    public DataIdentity getDataIdentity() {
+        return new DataIdentity(day, setName);
+    }
+
+    int getOwnGeneration() {
+        return generations.get(index);
     }
 
     /** A set that tolerates long pauses needs fewer heartbeats, which are most of an idle replica's CPU time. */

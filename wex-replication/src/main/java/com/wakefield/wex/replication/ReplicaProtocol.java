@@ -63,7 +63,13 @@ final class ReplicaProtocol implements PeerSet.Handler {
         peerSet = new PeerSet(loop, options, state, this);
         primaryRole = new PrimaryRole(loop, state, peerSet, storage);
         snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, stopServing);
-        backupRole = new BackupRole(state, peerSet, storage, snapshotTransfer, this::halt);
+        backupRole = new BackupRole(
+                state,
+                peerSet,
+                storage,
+                snapshotTransfer,
+                new TruncationGuard(disk, options.logSizes(), storage),
+                this::halt);
         election = new Election(loop, options.index(), state, peerSet, storage, primaryRole);
         handover = new Handover(state, primaryRole, election, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
@@ -139,6 +145,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             broadcastRole = state.getRole();
             peerSet.broadcastStatus();
         }
+        storage.recordSavedPosition(nowNs, state.getSavedPosition());
         storage.poll(nowNs);
         workCount += storage.applyUpTo(state.getSavedPosition());
         logMaintainer.poll(nowNs);
@@ -160,6 +167,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .appliedPosition(storage.getApplier().getPosition())
                 .stateHash(storage.getApplier().getStateMachine().getStateHash())
                 .divergentPeerCount((short) divergenceDetector.getDivergentPeerCount())
+                .recordedSavedPosition(storage.getRecordedSavedPosition())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));

@@ -148,7 +148,7 @@ final class ReplicaState implements AutoCloseable {
     }
 
     private void checkOwnGeneration() {
-        int configuredGeneration = options.generations().get(options.index());
+        int configuredGeneration = options.getOwnGeneration();
         if (generations[options.index()] > configuredGeneration) {
             throw new ReplicaStoppedException("this replica has generation " + configuredGeneration
                     + " and has been replaced by generation " + generations[options.index()]);

@@ -1,5 +1,8 @@
 package com.wakefield.wex.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.FormatVersions;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.transport.ChecksummedFiles;
@@ -11,16 +14,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The snapshot files of a replica, named after their journal positions. A file has the format version, the journal
- * index, the output position, the state machine's bytes, and a CRC-32C of all that. Every method blocks on the disk.
+ * The snapshot files of a replica, named after their journal positions. A file has the format version, the identity,
+ * the journal index, the output position, the state machine's bytes, and a CRC-32C of all that. Every method blocks on
+ * the disk.
  */
 final class SnapshotStore<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_WITHOUT_IDENTITY = 1;
     private static final String FILE_PREFIX = "snapshot-";
     private static final String TEMPORARY_FILE_NAME = "new-snapshot.tmp";
 
@@ -28,12 +34,15 @@ final class SnapshotStore<S extends StateMachine> {
     private static final int RETAINED_COUNT = 2;
 
     private final Disk disk;
+    private final @Nullable DataIdentity identity;
     private final Supplier<S> stateMachineFactory;
 
     /** What precedes the state machine's bytes. */
-    record Header(JournalIndex journalIndex, long outputPosition) {}
+    record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition) {}
 
-    SnapshotStore(Disk disk, Supplier<S> stateMachineFactory) {
+    /** Without {@code identity}, the store loads any snapshot and saves none. */
+    SnapshotStore(Disk disk, @Nullable DataIdentity identity, Supplier<S> stateMachineFactory) {
+        this.identity = identity;
         this.disk = disk;
         this.stateMachineFactory = stateMachineFactory;
     }
@@ -57,6 +66,9 @@ final class SnapshotStore<S extends StateMachine> {
     Optional<Snapshot<S>> load(String name) {
         Optional<Snapshot<S>> snapshot = ChecksummedFiles.read(disk, name, input -> {
             Header header = readHeader(name, input);
+            if (identity != null && header.identity().isPresent()) {
+                header.identity().get().requireEqualTo(identity, name + " in " + disk);
+            }
             Snapshot<S> restored =
                     new Snapshot<>(header.journalIndex(), header.outputPosition(), stateMachineFactory.get());
             restored.stateMachine().readSnapshot(input);
@@ -71,6 +83,7 @@ final class SnapshotStore<S extends StateMachine> {
     void save(Snapshot<S> snapshot) {
         ChecksummedFiles.write(disk, TEMPORARY_FILE_NAME, output -> {
             output.writeInt(FORMAT_VERSION);
+            output.write(requireNonNull(identity).encode());
             snapshot.journalIndex().writeTo(output);
             output.writeLong(snapshot.outputPosition());
             snapshot.stateMachine().writeSnapshot(output);
@@ -91,8 +104,15 @@ final class SnapshotStore<S extends StateMachine> {
     }
 
     static Header readHeader(String name, DataInput input) throws IOException {
-        FormatVersions.check(name, input.readInt(), FORMAT_VERSION);
-        return new Header(JournalIndex.readFrom(input), input.readLong());
+        int version = input.readInt();
+        FormatVersions.check(name, version, VERSION_WITHOUT_IDENTITY, FORMAT_VERSION);
+        if (version == VERSION_WITHOUT_IDENTITY) {
+            return new Header(Optional.empty(), JournalIndex.readFrom(input, false), input.readLong());
+        }
+        byte[] identity = new byte[DataIdentity.ENCODED_LENGTH];
+        input.readFully(identity);
+        return new Header(
+                Optional.of(DataIdentity.decode(identity, 0)), JournalIndex.readFrom(input, true), input.readLong());
     }
 
     static List<String> listNewestFirst(Disk disk) {

@@ -1,12 +1,20 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalSyncer;
+import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
@@ -24,22 +32,31 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     private final JournalSyncer syncer;
     private final OutputLog outputLog;
     private final Snapshotter<S> snapshotter;
+    private final StartRecord startRecord;
+    private final SavedEndRecord savedEndRecord;
     private Applier<S> applier;
     private long restoredPosition;
     private long restoredOutputPosition;
 
     /** Loads the newest intact snapshot and finds the end of the journal. */
-    Storage(EventLoop loop, Disk disk, ReplicaOptions options, Supplier<S> stateMachineFactory) {
+    Storage(EventLoop loop, Disk disk, Disk recordDisk, ReplicaOptions options, Supplier<S> stateMachineFactory) {
         this.loop = loop;
-        snapshotStore = new SnapshotStore<>(disk, stateMachineFactory);
+        DataIdentity identity = options.getDataIdentity();
+        Worker recordWorker = loop.createWorker("saved-record");
+        startRecord = new StartRecord(recordDisk, options, recordWorker);
+        DataDirectory.assignIdentity(disk, identity, options.logSizes());
+        snapshotStore = new SnapshotStore<>(disk, identity, stateMachineFactory);
         Snapshot<S> snapshot = snapshotStore.loadNewest();
+        loadFirstChecksums(disk, options.logSizes(), snapshot.journalIndex());
+        savedEndRecord = new SavedEndRecord(disk, recordWorker);
         JournalEnd snapshotEnd = snapshot.journalIndex().getEnd();
         failures = new BackgroundFailures(loop);
         journal =
                 new Journal(loop, disk, options.logSizes(), failures, snapshot.journalIndex(), options.syncBeforeAck());
         syncer = new JournalSyncer(loop, disk, journal);
         outputLog = new OutputLog(loop, disk, options.logSizes(), failures);
-        pacedSnapshotStore = new SnapshotStore<>(loop.getIoScheduler().createPacedDisk(disk), stateMachineFactory);
+        pacedSnapshotStore =
+                new SnapshotStore<>(loop.getIoScheduler().createPacedDisk(disk), identity, stateMachineFactory);
         snapshotter = new Snapshotter<>(loop, pacedSnapshotStore, journal, outputLog, options);
         applier = restore(snapshot, snapshotEnd);
         // Later records may derive from a diverged state, or from entries that a power loss removed from every journal.
@@ -63,6 +80,27 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
 
     JournalSyncer getSyncer() {
         return syncer;
+    }
+
+    StartRecord getStartRecord() {
+        return startRecord;
+    }
+
+    SavedEndRecord getSavedEndRecord() {
+        return savedEndRecord;
+    }
+
+    /** Returns a position that the saved entries are recorded to reach, although this journal may have lost them. */
+    long getRecordedSavedPosition() {
+        return Math.max(savedEndRecord.getPosition(), startRecord.hasStarted() ? LogRecord.HEADER_LENGTH : 0);
+    }
+
+    /** Records that the entries up to {@code savedPosition} are saved, if that is due. */
+    void recordSavedPosition(long nowNs, long savedPosition) {
+        if (savedPosition > 0) {
+            startRecord.onEntrySaved();
+        }
+        savedEndRecord.poll(nowNs, Math.min(savedPosition, syncer.getSyncedPosition()));
     }
 
     OutputLog getOutputLog() {
@@ -136,7 +174,15 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(syncer, journal, outputLog, applier.getStateMachine());
+        CloseHelper.closeAll(syncer, savedEndRecord, journal, outputLog, applier.getStateMachine());
+    }
+
+    private static void loadFirstChecksums(Disk disk, LogSizes sizes, JournalIndex index) {
+        try (SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, sizes)) {
+            index.loadFirstChecksums(files);
+        } catch (UncheckedIOException e) {
+            LOG.warn("cannot read the first entries of earlier epochs: {}", e.getMessage());
+        }
     }
 
     private Applier<S> restore(Snapshot<S> snapshot, JournalEnd snapshotEnd) {

@@ -1,14 +1,19 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.log.SegmentIdentities;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Verifies everything in a replica's data directory without modifying it. The replica may be running. */
 public final class StorageVerifier {
@@ -19,12 +24,22 @@ public final class StorageVerifier {
 
     public static List<Finding> verifyDirectory(Disk disk, LogSizes sizes) {
         List<Finding> findings = new ArrayList<>();
+        Optional<DataIdentity> identity = IdentityFile.read(disk);
+        SegmentIdentities segments = new SegmentIdentities(disk, sizes);
+        Map<String, DataIdentity> identitiesByName = new TreeMap<>(segments.readLocalIdentities());
+        if (disk.exists(IdentityFile.NAME)) {
+            findings.add(identity.map(own -> new Finding(IdentityFile.NAME, false, own.toString()))
+                    .orElse(describeFile(IdentityFile.NAME, true)));
+            segments.listSegmentsWithoutHeader()
+                    .forEach(name -> findings.add(describeFile("the header of " + name, true)));
+        }
         long journalPosition = 0;
         long outputPosition = 0;
         for (String name : SnapshotStore.listNewestFirst(disk)) {
             Optional<SnapshotStore.Header> header =
                     ChecksummedFiles.read(disk, name, input -> SnapshotStore.readHeader(name, input));
             if (header.isPresent()) {
+                header.get().identity().ifPresent(owner -> identitiesByName.put(name, owner));
                 journalPosition =
                         Math.max(journalPosition, header.get().journalIndex().getEndPosition());
                 outputPosition = Math.max(outputPosition, header.get().outputPosition());
@@ -33,7 +48,12 @@ public final class StorageVerifier {
                 findings.add(describeFile(name, header.isEmpty()));
             }
         }
-        for (String name : List.of(ReplicaState.FILE_NAME, JournalSyncer.FILE_NAME)) {
+        identitiesByName.forEach((name, owner) -> {
+            if (!owner.equals(identity.orElse(owner))) {
+                findings.add(new Finding(name, true, "belongs to " + owner));
+            }
+        });
+        for (String name : List.of(ReplicaState.FILE_NAME, JournalSyncer.FILE_NAME, SavedEndRecord.FILE_NAME)) {
             if (disk.exists(name)) {
                 findings.add(describeFile(name, ValueFile.isDamaged(disk, name)));
             }

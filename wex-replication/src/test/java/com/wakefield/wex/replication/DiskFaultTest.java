@@ -118,7 +118,7 @@ class DiskFaultTest {
         SimulatedDisk disk = new Simulation(1).getHost("host").getDisk("data");
         ChecksummedFiles.write(disk, SnapshotStore.getFileName(0), output -> output.writeInt(99));
 
-        assertThatThrownBy(new SnapshotStore<>(disk, TestStateMachine::new)::loadNewest)
+        assertThatThrownBy(new SnapshotStore<>(disk, null, TestStateMachine::new)::loadNewest)
                 .hasMessageContaining("has format version 99");
     }
 }

@@ -66,6 +66,7 @@ class HaltTest {
         replicaSet.assertConvergence();
         replicas.forEach(TestReplica::crash);
         replicas.forEach(replica -> replica.getDisk().wipe());
+        replicas.forEach(replica -> replica.getRecordDisk().wipe());
         replicas.forEach(TestReplica::start);
 
         verifySeenEntry(seenEnd);

@@ -143,6 +143,7 @@ class LogRepairTest {
     void shouldDiscardOutputThatDerivesFromEntriesWhichEveryJournalHasLost() {
         replicas.forEach(TestReplica::crash);
         replicas.forEach(replica -> replica.listFiles("(?!output).*").forEach(replica.getDisk()::delete));
+        replicas.forEach(replica -> replica.getRecordDisk().wipe());
         replicaSet.clearSavedInputs();
         replicas.forEach(TestReplica::start);
         replicaSet.finishBackgroundWork();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.log.SegmentHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -159,6 +160,10 @@ class RecoveryTest {
     }
 
     private static void flipBit(TestReplica replica, String fileRegex) {
-        replica.getDisk().flipBit(replica.listFiles(fileRegex).get(0), 700, 0);
+        replica.getDisk()
+                .flipBit(
+                        replica.listFiles(fileRegex).get(0),
+                        fileRegex.endsWith("log") ? SegmentHeader.LENGTH + 700 : 700,
+                        0);
     }
 }

@@ -8,8 +8,12 @@ import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.NodeIdentity;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** One host of a {@link TestReplicaSet}, across restarts. */
@@ -21,6 +25,7 @@ final class TestReplica implements ReplicaListener {
     private RuntimeException failure;
     private boolean deliveringResults;
     private int generation = 1;
+    private Optional<JournalOrigin> journalOrigin = Optional.empty();
 
     TestReplica(SimulatedHost host, Supplier<ReplicaOptions> options) {
         this.host = host;
@@ -28,12 +33,55 @@ final class TestReplica implements ReplicaListener {
     }
 
     void start() {
+        startProcess(Optional.empty());
+    }
+
+    /** Ends the running replica and starts the current day, as a process does that survives the change. */
+    void enterCurrentDay() {
+        Optional<ReplicaOptions> recoveredAs = replica.findRecoveredOptions();
+        crash();
+        startProcess(recoveredAs);
+    }
+
+    /** Starts a process, and cuts the power just before its {@code callCount}th system call. */
+    void startAndLosePowerAt(int callCount, Simulation simulation) {
+        start();
+        process.crashAtSystemCall(callCount);
+        simulation.runUntil(() -> !process.isAlive(), Duration.ofSeconds(60));
+        losePower();
+    }
+
+    /** Sets what the inputs of a journal without an identity say about it. */
+    void setJournalOrigin(JournalOrigin origin) {
+        journalOrigin = Optional.of(origin);
+    }
+
+    SimulatedDisk getRecordDisk() {
+        return host.getDisk("records-" + generation);
+    }
+
+    SimulatedDisk getDataRoot() {
+        return host.getDisk("data-root");
+    }
+
+    private void startProcess(Optional<ReplicaOptions> recoveredAs) {
         failure = null;
         replica = null;
         process = host.startProcess();
         process.setFailureHandler(exception -> failure = exception);
         process.execute(() -> {
-            replica = new Replica<>(process.getLoop(), getDisk(), options.get(), TestStateMachine::new, this);
+            process.getLoop()
+                    .setNodeIdentity(
+                            new NodeIdentity(host.getName(), options.get().day().toString(), TestReplicaSet.SET_NAME));
+            new DataDirectory(getDisk(), getDataRoot(), "replica", TestReplicaSet.LOG_SIZES)
+                    .prepareForReplica(options.get().getDataIdentity(), (disk, sizes) -> journalOrigin);
+            replica = new Replica<>(
+                    process.getLoop(),
+                    getDisk(),
+                    options.get(),
+                    new StartConditions(getRecordDisk(), recoveredAs),
+                    TestStateMachine::new,
+                    this);
             process.getLoop().addAgent(replica);
             process.addExitHook(replica::close);
         });

@@ -2,8 +2,10 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
 import java.time.Duration;
@@ -21,9 +23,13 @@ final class TestReplicaSet implements AutoCloseable {
     static final long NO_SNAPSHOTS = 1L << 40;
     static final long SNAPSHOT_INTERVAL_BYTES = 20_000;
 
+    static final String SET_NAME = "test";
+    static final ClusterDay FIRST_DAY = new ClusterDay(7, 1, 2027_01_08);
+
     private final Simulation simulation;
     private final List<TestReplica> replicas = new ArrayList<>();
     private final List<Long> savedInputIds = new ArrayList<>();
+    private ClusterDay day = FIRST_DAY;
     private long lastInputId;
 
     TestReplicaSet(long snapshotIntervalBytes) {
@@ -38,7 +44,8 @@ final class TestReplicaSet implements AutoCloseable {
             replicas.add(new TestReplica(
                     simulation.getHost(endpoint.host()),
                     () -> new ReplicaOptions(
-                            "test",
+                            day,
+                            SET_NAME,
                             endpoints,
                             endpoints.indexOf(endpoint),
                             replicas.stream().map(TestReplica::getGeneration).toList(),
@@ -117,6 +124,49 @@ final class TestReplicaSet implements AutoCloseable {
             assertThat(replica.readInputIds(LogKind.JOURNAL)).isEqualTo(savedInputIds);
             assertThat(replica.readInputIds(LogKind.OUTPUT)).isEqualTo(savedInputIds);
         }
+    }
+
+    ClusterDay getDay() {
+        return day;
+    }
+
+    /** Changes the day that replicas read when they start or {@linkplain TestReplica#enterCurrentDay enter it}. */
+    void setDay(ClusterDay newDay) {
+        day = newDay;
+        clearSavedInputs();
+    }
+
+    /**
+     * Runs {@code action} on a copy of the set's data, and returns the copy's last replica. The set ends up stopped.
+     */
+    SimulatedDisk.Image runOnCopy(List<SimulatedDisk.Image> copiedImages, Runnable action) {
+        replicas.forEach(TestReplica::crash);
+        List<SimulatedDisk.Image> originalImages = createImages();
+        List<Long> originalInputIds = List.copyOf(savedInputIds);
+        ClusterDay originalDay = day;
+        restoreImages(copiedImages);
+        action.run();
+        replicas.forEach(TestReplica::crash);
+        SimulatedDisk.Image result = createImages().get(2);
+        restoreImages(originalImages);
+        setDay(originalDay);
+        savedInputIds.addAll(originalInputIds);
+        return result;
+    }
+
+    List<SimulatedDisk.Image> createImages() {
+        return replicas.stream().map(replica -> replica.getDisk().createImage()).toList();
+    }
+
+    /** Restarts all replicas, which starts another epoch. */
+    void restartAll() {
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(TestReplica::start);
+        waitUntil(() -> replicas.stream().allMatch(TestReplica::isServing));
+    }
+
+    private void restoreImages(List<SimulatedDisk.Image> images) {
+        replicas.forEach(replica -> replica.getDisk().restoreImage(images.get(replicas.indexOf(replica))));
     }
 
     /** Declares that every journal has lost the inputs saved so far. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
@@ -15,6 +16,9 @@ import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDeletedException;
+import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.ReplicatedNode;
+import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
@@ -45,6 +49,7 @@ final class NodeRunner {
 
     private final ClusterConfig startConfig;
     private final NodeConfig nodeConfig;
+    private final Optional<ReplicaOptions> recoveredAs;
     private final Path dataDirectory;
     private final CpuPlan cpuPlan;
     private final long spinNs;
@@ -55,7 +60,8 @@ final class NodeRunner {
 
     private boolean hasEnded;
 
-    NodeRunner(ConfigVersion version, NodeConfig nodeConfig) {
+    NodeRunner(ConfigVersion version, NodeConfig nodeConfig, Optional<ReplicaOptions> recoveredAs) {
+        this.recoveredAs = recoveredAs;
         this.version = version;
         this.startConfig = version.config();
         this.nodeConfig = nodeConfig;
@@ -72,7 +78,8 @@ final class NodeRunner {
                 .findFirst();
     }
 
-    void runTradingDay(AdminService admin, BooleanSupplier isStopRequested) throws IOException {
+    /** Returns the options of the node's replica, if it has one that was recovered when the day ended. */
+    Optional<ReplicaOptions> runTradingDay(AdminService admin, BooleanSupplier isStopRequested) throws IOException {
         if (nodeConfig.kind().isReplicated()) {
             ArchiveLink.attachArchive(dataDirectory, version.directory().findArchiveDirectory(nodeConfig));
         }
@@ -116,6 +123,9 @@ final class NodeRunner {
         admin.detachLoop();
         CloseHelper.closeAll(httpServices, loop, node, matcherExecutor, affinity);
         affinity.restoreProcess();
+        return node instanceof ReplicatedNode replicated
+                ? replicated.getReplica().findRecoveredOptions()
+                : Optional.empty();
     }
 
     private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {
@@ -140,12 +150,27 @@ final class NodeRunner {
         loop.loadNativeLibraries();
         Disk disk = new FileSystemDisk(dataDirectory, PageCache.loadControl());
         return switch (nodeConfig.kind()) {
-            case REPLICA -> new ReplicaNode(loop, disk, startConfig, nodeConfig, LogSizes.DEFAULTS, matcherExecutor);
+            case REPLICA ->
+                new ReplicaNode(
+                        loop,
+                        disk,
+                        createStartConditions(),
+                        startConfig,
+                        nodeConfig,
+                        LogSizes.DEFAULTS,
+                        matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
-            case FIX_GATEWAY -> new FixGatewayNode(loop, disk, startConfig, nodeConfig);
+            case FIX_GATEWAY -> new FixGatewayNode(loop, disk, createStartConditions(), startConfig, nodeConfig);
             case PUBLISHER -> new PublisherNode(loop, disk, startConfig, nodeConfig);
             case RELAY -> new RelayNode(loop, startConfig, nodeConfig);
         };
+    }
+
+    private StartConditions createStartConditions() {
+        ClusterDirectory directory = version.directory();
+        return new StartConditions(
+                new FileSystemDisk(directory.path()).openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
+                recoveredAs);
     }
 
     private CpuAffinity pinThreads(@Nullable Executor matcherExecutor) {

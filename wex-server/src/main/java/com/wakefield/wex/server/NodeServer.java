@@ -1,11 +1,20 @@
 package com.wakefield.wex.server;
 
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.fix.FixGatewayNode;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.server.log.ProcessLog;
 import com.wakefield.wex.transport.RestartRequiredException;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -57,23 +66,63 @@ public final class NodeServer {
         ClusterDirectory directory = startVersion.directory();
         Path dataDirectory = directory.getDataDirectory(startedNode);
         PidFile pidFile = PidFile.acquire(directory.getPidFile(startedNode), "node name " + name);
-        PidFile dataLock =
-                PidFile.acquire(dataDirectory.resolve(DataRollover.LOCK_FILE_NAME), "data directory " + dataDirectory);
-        DataRollover.prepareDataDirectory(directory, startedNode);
-        AdminService admin = new AdminService(store, startVersion, startedNode);
+        PidFile dataLock = lockDataDirectory(dataDirectory);
+        store.upgradeClusterFile();
+        AdminService admin = new AdminService(store, loadVersionFor(dataDirectory), startedNode);
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
+        Optional<ReplicaOptions> recoveredAs = Optional.empty();
         while (!stopRequest.isDone()) {
+            // The directory may have been deleted, and the lock file with it.
+            dataLock.close();
+            dataLock = lockDataDirectory(dataDirectory);
             ConfigVersion version = admin.getVersion();
-            DataRollover.prepareDataDirectory(version.directory(), startedNode);
             Optional<NodeConfig> nodeConfig = NodeRunner.findSameNode(version, startedNode);
             if (nodeConfig.isEmpty()) {
                 LOG.warn("the cluster no longer has a node {} on host {}", name, startedNode.host());
+                openDataDirectory(version).moveEarlierDay(version.config().day());
                 break;
             }
-            new NodeRunner(version, nodeConfig.get()).runTradingDay(admin, stopRequest::isDone);
+            prepareDataDirectory(version, nodeConfig.get());
+            recoveredAs =
+                    new NodeRunner(version, nodeConfig.get(), recoveredAs).runTradingDay(admin, stopRequest::isDone);
         }
         CloseHelper.closeAll(admin, dataLock, pidFile);
         LOG.info("stopped {}", name);
+    }
+
+    private static PidFile lockDataDirectory(Path dataDirectory) throws IOException {
+        return PidFile.acquire(dataDirectory.resolve(DataDirectory.LOCK_FILE_NAME), "data directory " + dataDirectory);
+    }
+
+    /** A cluster file that was restored alone has the current revision, so the replicas' files would not replace it. */
+    private ConfigVersion loadVersionFor(Path dataDirectory) {
+        ClusterDay day = startVersion.config().day();
+        if (IdentityFile.read(new FileSystemDisk(dataDirectory))
+                .filter(stored -> day.precedes(stored.day()))
+                .isEmpty()) {
+            return startVersion;
+        }
+        LOG.warn("the cluster file names {}, which is earlier than the data; fetching the current one", day);
+        store.resetRevision();
+        return store.loadVersion();
+    }
+
+    private void prepareDataDirectory(ConfigVersion version, NodeConfig node) {
+        DataDirectory directory = openDataDirectory(version);
+        DataIdentity identity = DataIdentity.forNode(version.config(), node);
+        switch (node.kind()) {
+            case REPLICA -> directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
+            case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
+            default -> directory.prepareForDerivedData(identity);
+        }
+    }
+
+    private DataDirectory openDataDirectory(ConfigVersion version) {
+        return new DataDirectory(
+                new FileSystemDisk(version.directory().getDataDirectory(startedNode)),
+                new FileSystemDisk(version.directory().getDataRoot()),
+                startedNode.name(),
+                LogSizes.DEFAULTS);
     }
 
     private void stopAndWait() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
@@ -160,7 +161,7 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(ROUND_TRIP);
 
         primary.markDamaged();
-        primary.getDisk().flipBit(listFiles(primary, "journal-").get(0), entryPosition, 0);
+        primary.getDisk().flipBit(listFiles(primary, "journal-").get(0), SegmentHeader.LENGTH + entryPosition, 0);
         backups.forEach(ClusterNode::start);
         simulation.runUntil(() -> !primary.isRunning(), Duration.ofSeconds(1));
 

@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
@@ -153,9 +154,10 @@ class RecoverPartitionIT extends SystemTestBase {
         for (int index = 0; index < 3; index++) {
             Path segment = workingDirectory.resolve("D/data/replica-0-" + index + "/journal-0000000000000000.log");
             try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-                file.truncate(position);
+                file.truncate(SegmentHeader.LENGTH + position);
             }
             Files.delete(segment.resolveSibling("synced-end"));
+            Files.delete(segment.resolveSibling("saved-end"));
         }
     }
 }

@@ -2,6 +2,7 @@ package com.wakefield.wex.testsupport;
 
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.DiskTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,9 +16,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** A directory in memory. A power loss keeps a random subset of its unsynced sectors and directory operations. */
-public final class SimulatedDisk implements Disk {
+public final class SimulatedDisk implements DiskTree {
     /** The message of the exception that a write past the capacity throws. */
     public static final String DISK_FULL_MESSAGE = "No space left on device";
 
@@ -39,6 +41,7 @@ public final class SimulatedDisk implements Disk {
     private final List<Consumer<Map<String, FileContent>>> unsyncedOperations = new ArrayList<>();
     private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE;
+    private boolean linkable = true;
     private long latencyNs;
     private long syncLatencyNs;
     private long readLatencyNs;
@@ -85,6 +88,48 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public List<String> listEntries() {
+        return Stream.concat(files.keySet().stream(), subdirectories.keySet().stream())
+                .sorted()
+                .toList();
+    }
+
+    /** The subdirectory's own entry is durable at once, also when it is renamed or deleted. */
+    @Override
+    public SimulatedDisk openSubdirectory(String name) {
+        if (capacityBytes == 0 && !subdirectories.containsKey(name)) {
+            throw new UncheckedIOException(DISK_FULL_MESSAGE, new IOException(DISK_FULL_MESSAGE));
+        }
+        return mountSubdirectory(name);
+    }
+
+    /** A subdirectory counts as a symbolic link. */
+    @Override
+    public boolean tryLink(String name, DiskTree target) {
+        SimulatedDisk targetDisk = (SimulatedDisk) target;
+        if (subdirectories.containsKey(name)) {
+            targetDisk.subdirectories.put(name, mountSubdirectory(name));
+            return true;
+        }
+        if (linkable) {
+            FileContent content = getContent(name);
+            targetDisk.modifyDirectory(directory -> directory.put(name, content));
+        }
+        return linkable;
+    }
+
+    @Override
+    public void deleteTree(String name) {
+        delete(name);
+        subdirectories.remove(name);
+    }
+
+    /** Makes {@link #tryLink} fail for files, as if this directory were a device of its own. */
+    public void disableLinks() {
+        linkable = false;
+    }
+
+    @Override
     public boolean exists(String name) {
         return files.containsKey(name);
     }
@@ -96,6 +141,11 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void rename(String sourceName, String targetName) {
+        if (subdirectories.containsKey(sourceName)) {
+            simulation.beginSystemCall(latencyNs);
+            subdirectories.put(targetName, subdirectories.remove(sourceName));
+            return;
+        }
         FileContent content = getContent(sourceName);
         modifyDirectory(directory -> {
             directory.values().remove(content);

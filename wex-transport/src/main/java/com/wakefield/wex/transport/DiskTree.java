@@ -1,9 +1,14 @@
 package com.wakefield.wex.transport;
 
+import java.util.List;
+
 /**
  * A {@link Disk} with the operations that move data between directories. {@link #rename} applies to subdirectories too.
  */
 public interface DiskTree extends Disk {
+    /** Returns the names of all files, links and subdirectories, sorted. */
+    List<String> listEntries();
+
     /** Returns the subdirectory {@code name}, and creates it durably if it does not exist. */
     DiskTree openSubdirectory(String name);
 

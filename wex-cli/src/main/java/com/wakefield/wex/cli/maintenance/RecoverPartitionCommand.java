@@ -4,9 +4,11 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Node.Role;
 import java.io.IOException;
@@ -89,7 +91,10 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             throw new IllegalArgumentException(root + " has no data directory of " + NodeConfig.formatNames(replicas)
                     + "; run the command on their hosts, with the --data-root of 'wex node'");
         }
-        return new ReplicaDirectories(root, localReplicas);
+        return new ReplicaDirectories(
+                root,
+                localReplicas,
+                new DataIdentity(openLocalDirectory().readDay(), ClusterConfig.formatPartitionName(partition)));
     }
 
     private void printReport(AdminClient client, ReplicaDirectories directories) {

@@ -1,10 +1,14 @@
 package com.wakefield.wex.cli.maintenance;
 
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +25,7 @@ import org.agrona.IoUtil;
  * The data directories that a halted partition has on this host. A recovery deletes nothing: it renames each directory,
  * and gives the source replica a copy of its intact entries. The other two start empty and fetch that journal.
  */
-record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas) {
+record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity) {
     Map<NodeConfig, JournalSummary> readJournals() {
         Map<NodeConfig, JournalSummary> journals = new LinkedHashMap<>();
         replicas.forEach(replica -> journals.put(replica, readJournal(getDirectory(replica))));
@@ -57,10 +61,18 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas) {
         return dataRoot.resolve(replica.name() + ".before-recovery-" + recoveryNumber);
     }
 
-    private static JournalSummary readJournal(Path directory) {
-        return Files.isDirectory(directory)
+    /** A journal of another day, partition or cluster must never become the source. */
+    private JournalSummary readJournal(Path directory) {
+        return Files.isDirectory(directory) && isOwnData(new FileSystemDisk(directory))
                 ? JournalSummary.read(new FileSystemDisk(directory), LogSizes.DEFAULTS)
                 : JournalSummary.EMPTY;
+    }
+
+    private boolean isOwnData(Disk disk) {
+        return DataDirectory.findIdentity(
+                        disk, LogSizes.DEFAULTS, identity.day().clusterId(), ReplicaNode::findJournalOrigin)
+                .orElse(identity)
+                .equals(identity);
     }
 
     private boolean isReplaced(NodeConfig replica, int recoveryNumber) {
@@ -92,8 +104,12 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas) {
         if (Files.getFileStore(dataRoot).getUsableSpace() < plan.position()) {
             throw new IOException(dataRoot + " needs " + plan.position() + " free bytes for a copy of the journal");
         }
-        try (JournalCopier copier = new JournalCopier(new FileSystemDisk(getReplacement(replica)), LogSizes.DEFAULTS)) {
-            copier.copyIntactEntries(new FileSystemDisk(directory));
+        Disk replacement = new FileSystemDisk(getReplacement(replica));
+        DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
+        try (JournalCopier copier = new JournalCopier(replacement, LogSizes.DEFAULTS)) {
+            if (journal.getIntactPosition() > 0) {
+                copier.copyIntactEntries(new FileSystemDisk(directory));
+            }
             copier.appendEntry(
                     Recoveries.moveCounter(journal.highestEpoch(), plan.recoveryNumber()),
                     Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS),

@@ -4,12 +4,13 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The header of a compressed segment, which locates its blocks. It is a Zstandard skippable frame and each block is a
- * Zstandard frame, so {@code zstd -d} restores the raw segment. All fields are little-endian.
+ * Zstandard frame, so {@code zstd -d} restores the log's bytes. All fields are little-endian.
  *
  * <pre>
  * offset  size  field
@@ -20,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  *     16     8  first position of the segment
  *     24     8  position of the record that holds the first byte of the next segment
  *     32    4n  for each block, the file offset of its end
+ *  32+4n    48  {@link DataIdentity}; absent in version 1
  * </pre>
  */
 final class BlockIndex {
     /** The uncompressed length of every block but the last. */
     static final int BLOCK_LENGTH = 64 * 1024;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_WITHOUT_IDENTITY = 1;
     private static final int SKIPPABLE_FRAME_MAGIC = 0x184D_2A50;
     private static final int MAX_LENGTH = 1 << 20;
     private static final int FRAME_LENGTH_OFFSET = 4;
@@ -42,8 +45,12 @@ final class BlockIndex {
         bytes = ByteBuffer.allocate(length).order(LITTLE_ENDIAN);
     }
 
-    static BlockIndex create(int segmentLength) {
-        return new BlockIndex(computeLength(segmentLength));
+    static BlockIndex create(int segmentLength, Optional<DataIdentity> identity) {
+        int version = identity.isPresent() ? FORMAT_VERSION : VERSION_WITHOUT_IDENTITY;
+        BlockIndex index = new BlockIndex(computeLength(segmentLength, version));
+        index.bytes.putInt(VERSION_OFFSET, version);
+        identity.ifPresent(owner -> index.bytes.put(index.getBlockEndsLimit(), owner.encode()));
+        return index;
     }
 
     /** Returns the index of {@code file}, or null if it is damaged or belongs to another segment. */
@@ -59,8 +66,10 @@ final class BlockIndex {
         if (index.bytes.getInt(CHECKSUM_OFFSET) != index.computeChecksum()) {
             return null;
         }
-        FormatVersions.check("a compressed segment", index.bytes.getInt(VERSION_OFFSET), FORMAT_VERSION);
-        return length == computeLength(segmentLength) && index.bytes.getLong(SEGMENT_POSITION_OFFSET) == segmentPosition
+        int version = index.bytes.getInt(VERSION_OFFSET);
+        FormatVersions.check("a compressed segment", version, VERSION_WITHOUT_IDENTITY, FORMAT_VERSION);
+        return length == computeLength(segmentLength, version)
+                        && index.bytes.getLong(SEGMENT_POSITION_OFFSET) == segmentPosition
                 ? index
                 : null;
     }
@@ -68,10 +77,15 @@ final class BlockIndex {
     void writeTo(DiskFile file, long segmentPosition, long nextRecordPosition) {
         bytes.putInt(0, SKIPPABLE_FRAME_MAGIC)
                 .putInt(FRAME_LENGTH_OFFSET, bytes.capacity() - CHECKSUM_OFFSET)
-                .putInt(VERSION_OFFSET, FORMAT_VERSION)
                 .putLong(SEGMENT_POSITION_OFFSET, segmentPosition)
                 .putLong(NEXT_RECORD_POSITION_OFFSET, nextRecordPosition);
         file.write(bytes.putInt(CHECKSUM_OFFSET, computeChecksum()).clear(), 0);
+    }
+
+    Optional<DataIdentity> findIdentity() {
+        return getBlockEndsLimit() == bytes.capacity()
+                ? Optional.empty()
+                : Optional.of(DataIdentity.decode(bytes.array(), getBlockEndsLimit()));
     }
 
     long getNextRecordPosition() {
@@ -79,7 +93,7 @@ final class BlockIndex {
     }
 
     int getBlockCount() {
-        return (bytes.capacity() - BLOCK_ENDS_OFFSET) / Integer.BYTES;
+        return (getBlockEndsLimit() - BLOCK_ENDS_OFFSET) / Integer.BYTES;
     }
 
     int getStartOffset(int blockNumber) {
@@ -94,8 +108,18 @@ final class BlockIndex {
         bytes.putInt(BLOCK_ENDS_OFFSET + blockNumber * Integer.BYTES, fileOffset);
     }
 
-    private static int computeLength(int segmentLength) {
-        return BLOCK_ENDS_OFFSET + ((segmentLength - 1) / BLOCK_LENGTH + 1) * Integer.BYTES;
+    private int getBlockEndsLimit() {
+        return bytes.capacity() - getIdentityLength(bytes.getInt(VERSION_OFFSET));
+    }
+
+    private static int getIdentityLength(int version) {
+        return version == VERSION_WITHOUT_IDENTITY ? 0 : DataIdentity.ENCODED_LENGTH;
+    }
+
+    private static int computeLength(int segmentLength, int version) {
+        return BLOCK_ENDS_OFFSET
+                + ((segmentLength - 1) / BLOCK_LENGTH + 1) * Integer.BYTES
+                + getIdentityLength(version);
     }
 
     private int computeChecksum() {

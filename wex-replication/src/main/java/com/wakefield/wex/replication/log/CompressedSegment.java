@@ -5,10 +5,14 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One thread's random access to a compressed segment. A read decompresses only the blocks that it overlaps. */
 final class CompressedSegment implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CompressedSegment.class);
     private static final int NO_BLOCK = -1;
 
     private final DiskFile file;
@@ -26,11 +30,24 @@ final class CompressedSegment implements AutoCloseable {
         this.frame = new byte[(int) Zstd.compressBound(block.length)];
     }
 
-    /** Takes ownership of {@code file}. Returns null if its index is damaged. */
-    static @Nullable CompressedSegment open(DiskFile file, long segmentPosition, int segmentLength) {
+    /**
+     * Takes ownership of {@code file}. Returns null if its index is damaged, or names another identity than
+     * {@code expected}.
+     */
+    static @Nullable CompressedSegment open(
+            DiskFile file, long segmentPosition, int segmentLength, Optional<DataIdentity> expected) {
         BlockIndex index = null;
         try {
             index = BlockIndex.readFrom(file, segmentPosition, segmentLength);
+            if (index != null
+                    && expected.isPresent()
+                    && !index.findIdentity().orElse(expected.get()).equals(expected.get())) {
+                LOG.warn(
+                        "ignoring the compressed segment at position {}, which belongs to {}",
+                        segmentPosition,
+                        index.findIdentity().orElseThrow());
+                index = null;
+            }
             return index == null ? null : new CompressedSegment(file, index, segmentLength);
         } finally {
             if (index == null) {

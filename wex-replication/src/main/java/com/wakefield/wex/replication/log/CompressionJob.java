@@ -36,7 +36,7 @@ final class CompressionJob {
         this.segmentPosition = segmentPosition;
         this.endPosition = segmentPosition + directory.getSegmentLength();
         this.recordPosition = recordPosition;
-        this.index = BlockIndex.create(directory.getSegmentLength());
+        this.index = BlockIndex.create(directory.getSegmentLength(), directory.findIdentity());
         this.block = new byte[Math.min(directory.getSegmentLength(), BlockIndex.BLOCK_LENGTH)];
         this.frame = new byte[(int) Zstd.compressBound(block.length)];
         this.records = new RecordBuffer(block.length + LogRecord.MAX_LENGTH);

@@ -4,22 +4,29 @@ import com.wakefield.wex.protocol.LogRecord;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** What is known of a journal without reading it: where each epoch starts, where it ends, and its last checksum. */
+/**
+ * What is known of a journal without reading it: where and with which checksum each epoch starts, where it ends, and
+ * its last checksum.
+ */
 public final class JournalIndex {
+    public static final int UNKNOWN_CHECKSUM = 0;
+
     private final TreeMap<Long, Long> startPositionsByEpoch = new TreeMap<>();
+    private final Map<Long, Integer> firstChecksumsByEpoch = new HashMap<>();
     private long lastEpoch;
     private long lastEpochPosition;
     private long endPosition;
     private int lastChecksum;
 
-    public static JournalIndex readFrom(DataInput input) throws IOException {
+    public static JournalIndex readFrom(DataInput input, boolean hasFirstChecksums) throws IOException {
         JournalIndex index = new JournalIndex();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            index.addEpoch(input.readLong(), input.readLong());
+            index.addEpoch(input.readLong(), input.readLong(), hasFirstChecksums ? input.readInt() : UNKNOWN_CHECKSUM);
         }
         index.endPosition = input.readLong();
         index.lastChecksum = input.readInt();
@@ -31,9 +38,25 @@ public final class JournalIndex {
         for (Map.Entry<Long, Long> entry : startPositionsByEpoch.entrySet()) {
             output.writeLong(entry.getKey());
             output.writeLong(entry.getValue());
+            output.writeInt(getFirstChecksum(entry.getKey()));
         }
         output.writeLong(endPosition);
         output.writeInt(lastChecksum);
+    }
+
+    /** Returns the checksum of the first entry of {@code epoch}, or {@link #UNKNOWN_CHECKSUM}. */
+    public int getFirstChecksum(long epoch) {
+        return firstChecksumsByEpoch.getOrDefault(epoch, UNKNOWN_CHECKSUM);
+    }
+
+    /** Reads the first checksums that a snapshot of version 1 lacks from {@code files}, where they are intact. */
+    public void loadFirstChecksums(SegmentFiles files) {
+        RecordBuffer entries = new RecordBuffer(LogRecord.MAX_LENGTH);
+        startPositionsByEpoch.forEach((epoch, position) -> {
+            if (getFirstChecksum(epoch) == UNKNOWN_CHECKSUM && entries.load(files, position, endPosition) > 0) {
+                firstChecksumsByEpoch.put(epoch, entries.getRecord(0).getChecksum());
+            }
+        });
     }
 
     public JournalEnd getEnd() {
@@ -83,7 +106,7 @@ public final class JournalIndex {
         }
         FormatVersions.checkRecord(entry);
         if (entry.getEpoch() != lastEpoch) {
-            addEpoch(entry.getEpoch(), endPosition);
+            addEpoch(entry.getEpoch(), endPosition, entry.getChecksum());
         }
         endPosition = entry.getEndPosition();
         lastChecksum = entry.getChecksum();
@@ -99,13 +122,15 @@ public final class JournalIndex {
         endPosition = entry.getPosition();
         lastChecksum = entry.getPreviousChecksum();
         startPositionsByEpoch.values().removeIf(position -> position >= endPosition);
+        firstChecksumsByEpoch.keySet().retainAll(startPositionsByEpoch.keySet());
         lastEpoch = startPositionsByEpoch.isEmpty() ? 0 : startPositionsByEpoch.lastKey();
         lastEpochPosition = startPositionsByEpoch.isEmpty()
                 ? 0
                 : startPositionsByEpoch.lastEntry().getValue();
     }
 
-    private void addEpoch(long epoch, long position) {
+    private void addEpoch(long epoch, long position, int firstChecksum) {
+        firstChecksumsByEpoch.put(epoch, firstChecksum);
         startPositionsByEpoch.put(epoch, position);
         lastEpoch = epoch;
         lastEpochPosition = position;

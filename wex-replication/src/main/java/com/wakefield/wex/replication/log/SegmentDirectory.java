@@ -33,6 +33,7 @@ final class SegmentDirectory {
     private static final Pattern SEGMENT_NAME = Pattern.compile("([a-z]+)-([0-9a-f]{16})(.*)");
 
     private final Disk disk;
+    private final Optional<DataIdentity> identity;
     private final String logName;
     private final int segmentLength;
     private final AtomicLong compressedEndPosition;
@@ -42,6 +43,7 @@ final class SegmentDirectory {
 
     SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
         this.disk = disk;
+        this.identity = IdentityFile.read(disk);
         this.logName = kind == LogKind.JOURNAL ? "journal" : "output";
         this.segmentLength = sizes.segmentLength();
         this.compressedEndPosition = new AtomicLong();
@@ -53,6 +55,7 @@ final class SegmentDirectory {
     /** Creates a view of {@code directory} that shares its state, and whose file access {@code scheduler} paces. */
     SegmentDirectory(SegmentDirectory directory, IoScheduler scheduler) {
         this.disk = scheduler.createPacedDisk(directory.disk);
+        this.identity = directory.identity;
         this.logName = directory.logName;
         this.segmentLength = directory.segmentLength;
         this.compressedEndPosition = directory.compressedEndPosition;
@@ -72,6 +75,30 @@ final class SegmentDirectory {
 
     Disk getDisk() {
         return disk;
+    }
+
+    /** Returns nothing for a directory of release 0.1.0. */
+    Optional<DataIdentity> findIdentity() {
+        return identity;
+    }
+
+    /** Opens the file {@code name} as a raw segment for writing, and gives it a header unless it has one. */
+    DiskFile openRawFile(String name) {
+        DiskFile file = disk.open(name);
+        try {
+            if (identity.isPresent() && SegmentHeader.read(file).isEmpty()) {
+                SegmentHeader.write(file, identity.get());
+            }
+            return skipHeader(file);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Opens the raw form of the segment that holds {@code position} for reading, if it exists. */
+    Optional<DiskFile> openRawReadOnly(long position) {
+        return disk.openReadOnly(getRawName(position)).map(this::skipHeader);
     }
 
     Optional<Disk> findArchive() {
@@ -159,7 +186,7 @@ final class SegmentDirectory {
 
     private @Nullable CompressedSegment openCompressed(Disk location, long segmentPosition) {
         return location.openReadOnly(getCompressedName(segmentPosition))
-                .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength))
+                .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength, identity))
                 .orElse(null);
     }
 
@@ -171,7 +198,7 @@ final class SegmentDirectory {
             decompressSegment(segmentPosition);
         }
         synchronized (creationLock) {
-            return disk.open(getRawName(segmentPosition));
+            return openRawFile(getRawName(segmentPosition));
         }
     }
 
@@ -198,7 +225,7 @@ final class SegmentDirectory {
         for (long position = getSegmentPosition(startPosition + segmentLength - 1);
                 position < limitPosition;
                 position += segmentLength) {
-            disk.open(getRawName(position)).close();
+            openRawFile(getRawName(position)).close();
             recordTransition(position);
         }
     }
@@ -225,7 +252,7 @@ final class SegmentDirectory {
         listRawSegments()
                 .filter(segmentPosition -> segmentPosition >= firstSegmentPosition)
                 .forEach(segmentPosition -> {
-                    try (DiskFile file = disk.open(getRawName(segmentPosition))) {
+                    try (DiskFile file = openRawFile(getRawName(segmentPosition))) {
                         file.truncate(Math.max(0, position - segmentPosition));
                         file.sync();
                     }
@@ -246,7 +273,7 @@ final class SegmentDirectory {
             LOG.info("decompressing {} to modify it", getCompressedName(segmentPosition));
             String temporaryName = getTemporaryName("decompressing");
             disk.delete(temporaryName);
-            try (DiskFile file = disk.open(temporaryName)) {
+            try (DiskFile file = openRawFile(temporaryName)) {
                 segment.copyIntactBlocks(file);
                 file.sync();
             }
@@ -254,6 +281,11 @@ final class SegmentDirectory {
             disk.syncDirectory();
             recordTransition(segmentPosition);
         }
+    }
+
+    /** A directory gets its identity only after all its raw segments have a header. Until then, some have none. */
+    private DiskFile skipHeader(DiskFile file) {
+        return identity.isPresent() || SegmentHeader.read(file).isPresent() ? new RawSegmentFile(file) : file;
     }
 
     private List<Disk> getLocations() {

@@ -138,7 +138,6 @@ public final class SegmentFiles implements AutoCloseable {
 
     private void openRawFile(long position) {
         selectSegment(position);
-        rawFile =
-                directory.getDisk().openReadOnly(directory.getRawName(position)).orElse(null);
+        rawFile = directory.openRawReadOnly(position).orElse(null);
     }
 }

@@ -86,7 +86,7 @@ final class SegmentPreallocator {
             disk.syncDirectory();
             loadSpareFile(target.getDisk());
         }
-        try (DiskFile file = target.getDisk().open(SPARE_FILE_NAME)) {
+        try (DiskFile file = target.openRawFile(SPARE_FILE_NAME)) {
             fillWithZeros(file);
             if (file.getSize() < segmentLength) {
                 file.write(ByteBuffer.allocate(1), segmentLength - 1);

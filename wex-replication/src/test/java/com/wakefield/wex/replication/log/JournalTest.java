@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -220,7 +221,7 @@ class JournalTest {
         rewriteChecksum(
                 FIRST_SEGMENT + ".zst",
                 8,
-                BlockIndex.create(SIZES.segmentLength()).getStartOffset(0),
+                BlockIndex.create(SIZES.segmentLength(), Optional.empty()).getStartOffset(0),
                 LITTLE_ENDIAN);
 
         assertThatThrownBy(this::restartProcess).hasMessageContaining("a compressed segment has format version 9");

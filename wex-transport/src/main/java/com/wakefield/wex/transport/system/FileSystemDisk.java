@@ -71,6 +71,11 @@ public final class FileSystemDisk implements DiskTree {
     }
 
     @Override
+    public List<String> listEntries() {
+        return listFiles();
+    }
+
+    @Override
     public DiskTree openSubdirectory(String name) {
         FileSystemDisk subdirectory = new FileSystemDisk(directory.resolve(name));
         syncDirectory();

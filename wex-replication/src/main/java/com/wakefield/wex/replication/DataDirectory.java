@@ -1,0 +1,120 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.ForeignDataException;
+import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.log.SegmentIdentities;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskTree;
+import java.util.Optional;
+
+/**
+ * Decides whose data a node's directory holds, before the node uses any of it. docs/storage.md has the rules. Every
+ * method can be repeated after a crash or power loss at any step.
+ *
+ * @param dataRoot the parent of the directories to which other data is moved
+ */
+public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeName, LogSizes sizes) {
+    public static final String LOCK_FILE_NAME = "node.lock";
+
+    private static final String UNIDENTIFIED_GROUP_NAME = "unidentified";
+    private static final String FOREIGN_GROUP_NAME = "foreign";
+
+    /**
+     * Returns the identity of a replica's data: from its file, else from a segment, else from the journal's inputs.
+     * Those name no cluster, so data of release 0.1.0 is attributed to {@code clusterId}.
+     */
+    public static Optional<DataIdentity> findIdentity(
+            Disk disk, LogSizes sizes, long clusterId, JournalOrigin.Reader originReader) {
+        return IdentityFile.read(disk)
+                .or(() -> new SegmentIdentities(disk, sizes)
+                        .readLocalIdentities().values().stream().findFirst())
+                .or(() -> disk.exists(IdentityFile.NAME) || !LogVerifier.hasJournal(disk, sizes)
+                        ? Optional.empty()
+                        : originReader
+                                .findOrigin(disk, sizes)
+                                .map(origin -> new DataIdentity(
+                                        ClusterDay.fromDate(clusterId, origin.tradingDay()), origin.replicaSetName())));
+    }
+
+    /**
+     * Moves an earlier day's data aside.
+     *
+     * @throws ForeignDataException for any other data that is not that of {@code expected}
+     */
+    public void prepareForReplica(DataIdentity expected, JournalOrigin.Reader originReader) {
+        DataRollover rollover = createRollover();
+        rollover.finishMove();
+        DataIdentity stored = findIdentity(directory, sizes, expected.day().clusterId(), originReader)
+                .orElse(null);
+        if (stored == null) {
+            if (LogVerifier.hasJournal(directory, sizes)) {
+                requireNoDamagedVersion1Journal();
+                rollover.moveFiles(UNIDENTIFIED_GROUP_NAME);
+            }
+        } else if (stored.day().precedes(expected.day())) {
+            rollover.moveFiles(Integer.toString(stored.day().tradingDay()));
+        } else {
+            stored.requireEqualTo(expected, "the data in " + directory);
+        }
+    }
+
+    /** Moves aside any data that is not that of {@code expected}, for a node that can recompute all of its own. */
+    public void prepareForDerivedData(DataIdentity expected) {
+        moveEarlierDay(expected.day());
+        IdentityFile.read(directory)
+                .filter(stored -> !stored.equals(expected))
+                .ifPresent(stored -> createRollover().moveFiles(FOREIGN_GROUP_NAME));
+        IdentityFile.writeReleaseGuard(directory);
+        IdentityFile.write(directory, expected);
+    }
+
+    /** Moves the data aside if its identity file names a day before {@code day}. */
+    public void moveEarlierDay(ClusterDay day) {
+        DataRollover rollover = createRollover();
+        rollover.finishMove();
+        IdentityFile.read(directory)
+                .filter(stored -> stored.day().precedes(day))
+                .ifPresent(stored ->
+                        rollover.moveFiles(Integer.toString(stored.day().tradingDay())));
+    }
+
+    /**
+     * Writes {@code identity} to a replica's directory and to its segments where it is missing, which migrates data of
+     * release 0.1.0.
+     *
+     * @throws ForeignDataException if one of them has another identity
+     */
+    public static void assignIdentity(Disk disk, DataIdentity identity, LogSizes sizes) {
+        SegmentIdentities segments = new SegmentIdentities(disk, sizes);
+        IdentityFile.read(disk).ifPresent(stored -> stored.requireEqualTo(identity, "the data in " + disk));
+        segments.requireIdentity(identity);
+        IdentityFile.writeReleaseGuard(disk);
+        if (disk.exists(IdentityFile.NAME)) {
+            segments.repairHeaders(identity);
+        } else {
+            segments.insertHeaders(identity);
+        }
+        IdentityFile.write(disk, identity);
+    }
+
+    private DataRollover createRollover() {
+        return new DataRollover(directory, dataRoot, nodeName);
+    }
+
+    /**
+     * Moving such data aside on all three replicas would begin the day again, since release 0.1.0 has no start record.
+     */
+    private void requireNoDamagedVersion1Journal() {
+        if (!directory.exists(IdentityFile.NAME)
+                && LogVerifier.verifyJournal(directory, sizes, Long.MAX_VALUE, entry -> {})
+                        .isDamaged()) {
+            throw new ForeignDataException(
+                    "the first entries of the journal in " + directory
+                            + " are damaged, so its trading day is unknown; if both other replicas are intact, move that data away");
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.DiskTree;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Empties a data directory, and keeps its files elsewhere. Nothing is deleted before a complete copy is durable under
+ * its final name, and a marker file then records that only the deletion remains. So a crash or power loss at any step
+ * at worst leaves a second copy. On one device the copy consists of hard links.
+ */
+final class DataRollover {
+    private static final Logger LOG = LoggerFactory.getLogger(DataRollover.class);
+    private static final String MARKER_NAME = "rolled-over";
+    private static final String FALLBACK_ROOT_NAME = "past-days";
+    private static final Set<String> PERMANENT_NAMES =
+            Set.of(DataDirectory.LOCK_FILE_NAME, MARKER_NAME, FALLBACK_ROOT_NAME, "lost+found");
+
+    /** Bounds the dirty data that a sync of another node's journal can have to wait for. */
+    private static final int BYTES_PER_SYNC = 1 << 20;
+
+    private final DiskTree directory;
+    private final DiskTree dataRoot;
+    private final String nodeName;
+
+    DataRollover(DiskTree directory, DiskTree dataRoot, String nodeName) {
+        this.directory = directory;
+        this.dataRoot = dataRoot;
+        this.nodeName = nodeName;
+    }
+
+    /** Moves the files to {@code groupName/nodeName} in the data root. If that fails, they stay on their own device. */
+    void moveFiles(String groupName) {
+        try {
+            copyFiles(dataRoot.openSubdirectory(groupName));
+        } catch (UncheckedIOException e) {
+            LOG.error("cannot keep earlier data in {}: {}", dataRoot, e.getMessage());
+            copyFiles(directory.openSubdirectory(FALLBACK_ROOT_NAME).openSubdirectory(groupName));
+        }
+        directory.open(MARKER_NAME).close();
+        directory.syncDirectory();
+        finishMove();
+    }
+
+    /** Deletes the files that an interrupted {@link #moveFiles} has already copied. */
+    void finishMove() {
+        if (directory.exists(MARKER_NAME)) {
+            listEntries(directory).forEach(directory::deleteTree);
+            directory.syncDirectory();
+            directory.delete(MARKER_NAME);
+            directory.syncDirectory();
+        }
+    }
+
+    private void copyFiles(DiskTree parent) {
+        String temporaryName = nodeName + ".tmp";
+        parent.deleteTree(temporaryName);
+        try {
+            copyTree(directory, parent.openSubdirectory(temporaryName));
+        } catch (UncheckedIOException e) {
+            parent.deleteTree(temporaryName);
+            throw e;
+        }
+        String name = selectName(parent);
+        parent.rename(temporaryName, name);
+        parent.syncDirectory();
+        LOG.info("moved the data in {} to {}/{}", directory, parent, name);
+    }
+
+    /**
+     * The node's name may be in use by the day from which a backup was restored, which keeps it, or by an earlier day
+     * of the same date, which was redated and gives it up.
+     */
+    private String selectName(DiskTree parent) {
+        String unusedName = nodeName;
+        for (int number = 2; parent.findSubdirectory(unusedName).isPresent(); number++) {
+            unusedName = nodeName + "." + number;
+        }
+        boolean supersedesOccupant = parent.findSubdirectory(nodeName)
+                .flatMap(IdentityFile::read)
+                .flatMap(occupant -> IdentityFile.read(directory)
+                        .filter(own -> occupant.day().precedes(own.day())))
+                .isPresent();
+        if (!supersedesOccupant) {
+            return unusedName;
+        }
+        parent.rename(nodeName, unusedName);
+        parent.syncDirectory();
+        return nodeName;
+    }
+
+    private static void copyTree(DiskTree source, DiskTree target) {
+        for (String name : listEntries(source)) {
+            boolean isLinked = source.tryLink(name, target);
+            if (source.findSubdirectory(name).isEmpty()) {
+                source.openReadOnly(name).ifPresent(file -> {
+                    try (file) {
+                        if (isLinked) {
+                            file.sync();
+                        } else {
+                            copyFile(file, target, name);
+                        }
+                    }
+                });
+            } else if (!isLinked) {
+                copyTree(source.openSubdirectory(name), target.openSubdirectory(name));
+            }
+        }
+        target.syncDirectory();
+    }
+
+    private static void copyFile(DiskFile source, Disk target, String name) {
+        ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(BYTES_PER_SYNC, source.getSize()));
+        try (DiskFile copy = target.open(name)) {
+            for (long fileOffset = 0; source.read(chunk.clear(), fileOffset) > 0; fileOffset += chunk.limit()) {
+                copy.write(chunk.flip(), fileOffset);
+                copy.sync();
+            }
+        }
+    }
+
+    private static List<String> listEntries(DiskTree parent) {
+        return parent.listEntries().stream()
+                .filter(name -> !PERMANENT_NAMES.contains(name))
+                .toList();
+    }
+}

@@ -1,0 +1,253 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.SegmentHeader;
+import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.transport.DiskFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForeignDataTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.NO_SNAPSHOTS);
+
+    private final List<TestReplica> replicas = replicaSet.getReplicas();
+    private final List<TestReplica> intactReplicas = replicas.subList(0, 2);
+    private final TestReplica lastReplica = replicas.get(2);
+
+    @ParameterizedTest
+    @CsvSource({"8, 1, 20270108", "8, 0, 20270107", "7, 2, 20270111", "7, 1, 20270111"})
+    void shouldRefuseAnotherClusterALaterDayOrAnEditedDateByName(long clusterId, int dayCounter, int tradingDay) {
+        ClusterDay foreignDay = new ClusterDay(clusterId, dayCounter, tradingDay);
+        installOnLastReplica(createForeignImage(foreignDay));
+
+        replicas.forEach(TestReplica::start);
+
+        assertThat(replicaSet.waitForFailure(lastReplica)).hasMessageContaining("belongs to test of " + foreignDay);
+        assertSetResumesOnceTheLastDiskIsEmptied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal-.*log", "journal-.*zst", "output-.*log"})
+    void shouldRefuseASingleForeignSegment(String fileRegex) {
+        SimulatedDisk foreignDisk = replicaSet.getSimulation().getHost("other").getDisk("data");
+        foreignDisk.restoreImage(createForeignImage(new ClusterDay(8, 1, 2027_01_08)));
+        String name = foreignDisk.listFiles().stream()
+                .filter(file -> file.matches(fileRegex))
+                .findFirst()
+                .orElseThrow();
+        foreignDisk.tryLink(name, lastReplica.getDisk());
+        assertThat(lastReplica.findDamagedSubjects()).contains(name);
+
+        replicas.forEach(TestReplica::start);
+
+        assertThat(replicaSet.waitForFailure(lastReplica)).hasMessageContainingAll(name, "cluster 0000000000000008");
+        assertSetResumesOnceTheLastDiskIsEmptied();
+    }
+
+    @Test
+    void shouldRefuseAForeignSnapshot() {
+        DataIdentity foreign = new DataIdentity(TestReplicaSet.FIRST_DAY, "other-set");
+        lastReplica.crash();
+        new SnapshotStore<>(lastReplica.getDisk(), foreign, TestStateMachine::new)
+                .save(new Snapshot<>(new JournalIndex(), 0, new TestStateMachine()));
+
+        lastReplica.start();
+
+        assertThat(replicaSet.waitForFailure(lastReplica)).hasMessageContainingAll("snapshot-", "belongs to other-set");
+    }
+
+    @Test
+    void shouldRepairADamagedIdentityFileAndHeaderWithoutLosingEntries() {
+        replicaSet.saveInputs(5);
+        replicas.forEach(TestReplica::crash);
+        for (TestReplica replica : replicas) {
+            replica.getDisk().flipBit(IdentityFile.NAME, 30, 0);
+            replica.getDisk().flipBit(replica.listFiles("journal-.*log").get(0), 30, 0);
+        }
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+        assertThat(lastReplica.findDamagedSubjects()).isEmpty();
+    }
+
+    @Test
+    void shouldNotBeginTheDayAgainOnThreeEmptyDisks() {
+        replicaSet.saveInputs(1);
+        replicas.forEach(TestReplica::losePower);
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        replicas.forEach(replica -> replica.getDisk().wipe());
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas)
+                .noneMatch(TestReplica::isServing)
+                .anySatisfy(replica -> assertThat(replica.getFailure()).hasMessageContaining("recover-partition"));
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica -> replica.getDisk().restoreImage(images.get(replicas.indexOf(replica))));
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldServeNothingUntilTheStartOfTheDayIsRecorded() {
+        replicas.forEach(replica ->
+                replica.getRecordDisk().setSyncLatencyNs(Duration.ofSeconds(3).toNanos()));
+        replicaSet.setDay(TestReplicaSet.FIRST_DAY.createNextDay(2027_01_11));
+
+        replicas.forEach(TestReplica::enterCurrentDay);
+        replicaSet.getSimulation().runFor(Duration.ofSeconds(2));
+
+        assertThat(replicas)
+                .allMatch(replica -> replica.getReplica().getSavedPosition() > 0)
+                .noneMatch(TestReplica::isServing);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition() {
+        replicaSet.saveInputs(2);
+        lastReplica.crash();
+        replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
+        replicas.forEach(TestReplica::crash);
+        replicas.get(0).getDisk().wipe();
+        replicas.get(1)
+                .getDisk()
+                .flipBit(replicas.get(1).listFiles("journal-.*log").get(0), SegmentHeader.LENGTH + 700, 0);
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    void shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries() {
+        List<SimulatedDisk.Image> copiedImages = replicaSet.createImages();
+        replicaSet.restartAll();
+        replicaSet.saveInputs(3);
+        installOnLastReplica(replicaSet.runOnCopy(copiedImages, () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+        }));
+
+        assertIntactReplicasStop("starts epoch 2 with another entry");
+    }
+
+    @Test
+    void shouldNotTruncateBelowTheRecordedSavedPositionForACopy() {
+        List<SimulatedDisk.Image> copiedImages = replicaSet.createImages();
+        replicaSet.saveInputs(3);
+        replicaSet.finishBackgroundWork();
+        installOnLastReplica(replicaSet.runOnCopy(copiedImages, () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+        }));
+
+        assertIntactReplicasStop("lacks the saved entries from position");
+    }
+
+    @Test
+    void shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded() {
+        List<SimulatedDisk.Image> copiedImages = replicaSet.createImages();
+        replicaSet.restartAll();
+        replicaSet.saveInputs(3);
+        installOnLastReplica(replicaSet.runOnCopy(copiedImages, () -> {
+            for (TestReplica replica : replicas) {
+                try (ValueFile epochFile = new ValueFile(replica.getDisk(), ReplicaState.FILE_NAME)) {
+                    epochFile.write(5, 1, 1, 1);
+                }
+            }
+            replicaSet.restartAll();
+        }));
+        intactReplicas.forEach(replica -> replica.getDisk().delete(SavedEndRecord.FILE_NAME));
+
+        assertIntactReplicasStop("lacks the saved entries of epoch 2");
+    }
+
+    @Test
+    void shouldKeepTheUnsavedEntriesThatItRemoves() {
+        TestReplica oldPrimary = replicaSet.waitForPrimary();
+        replicaSet
+                .getBackups()
+                .forEach(backup -> replicaSet
+                        .getSimulation()
+                        .getNetwork()
+                        .partition(
+                                oldPrimary.getProcess().getHost().getName(),
+                                backup.getProcess().getHost().getName()));
+        long inputId = replicaSet.appendInput(oldPrimary.getReplica());
+        replicaSet.finishBackgroundWork();
+
+        replicaSet.getSimulation().getNetwork().heal();
+
+        replicaSet.assertConvergence();
+        try (DiskFile file =
+                oldPrimary.getDisk().open(oldPrimary.listFiles("removed-.*").get(0))) {
+            ByteBuffer input = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
+            file.read(input, LogRecord.HEADER_LENGTH);
+            assertThat(input.getLong(0)).isEqualTo(inputId);
+        }
+    }
+
+    /** Saves inputs, and returns a disk of {@code foreignDay} with a higher epoch. */
+    private SimulatedDisk.Image createForeignImage(ClusterDay foreignDay) {
+        replicaSet.saveInputs(5);
+        List<SimulatedDisk.Image> recordImages = replicas.stream()
+                .map(replica -> replica.getRecordDisk().createImage())
+                .toList();
+        SimulatedDisk.Image image = replicaSet.runOnCopy(replicaSet.createImages(), () -> {
+            replicas.forEach(replica -> replica.getDisk().wipe());
+            replicas.forEach(replica -> replica.getRecordDisk().wipe());
+            replicaSet.setDay(foreignDay);
+            replicaSet.restartAll();
+            replicaSet.restartAll();
+            replicaSet.saveInputs(20);
+            replicaSet.finishBackgroundWork();
+        });
+        replicas.forEach(replica -> replica.getRecordDisk().restoreImage(recordImages.get(replicas.indexOf(replica))));
+        return image;
+    }
+
+    private void installOnLastReplica(SimulatedDisk.Image image) {
+        lastReplica.getDisk().restoreImage(image);
+    }
+
+    private void assertIntactReplicasStop(String expectedDifference) {
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.waitUntil(() -> intactReplicas.stream().anyMatch(replica -> replica.getFailure() != null));
+        replicaSet.finishBackgroundWork();
+        assertThat(intactReplicas)
+                .anySatisfy(replica -> assertThat(replica.getFailure())
+                        .hasMessageContainingAll("replica 2, the primary, disagrees", expectedDifference));
+        assertSetResumesOnceTheLastDiskIsEmptied();
+    }
+
+    private void assertSetResumesOnceTheLastDiskIsEmptied() {
+        replicaSet.finishBackgroundWork();
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+        replicas.forEach(TestReplica::crash);
+        lastReplica.getDisk().wipe();
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+}
