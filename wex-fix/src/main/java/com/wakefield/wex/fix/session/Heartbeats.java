@@ -65,7 +65,8 @@ final class Heartbeats {
             if (nowNs - lastReceivedNs > intervalNs + intervalNs / TOLERANCE_DIVISOR) {
                 sendTestRequest(Math.max(intervalNs, PROBE_TIMEOUT_NS));
             }
-            if (nowNs + CHECK_INTERVAL_NS - Math.max(sender.getLastSentNs(), lastHeartbeatNs) > intervalNs) {
+            // The next check can be slightly late, so the margin is more than one interval between checks.
+            if (nowNs + CHECK_INTERVAL_NS * 3 / 2 - Math.max(sender.getLastSentNs(), lastHeartbeatNs) > intervalNs) {
                 lastHeartbeatNs = nowNs;
                 session.send(SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
             }
