@@ -102,15 +102,15 @@ final class IsolationDetector {
     }
 
     private boolean isIsolatedFrom(PartitionClient partition) {
-        if (hasReply) {
-            return partitionsReachedByPeers.get(partition.getIndex()) && !partition.hasResponsivePrimary();
-        }
-        // The other gateways are down, and members can still trade here in some partition.
-        if (hasRefusal && partitions.stream().anyMatch(PartitionClient::hasResponsivePrimary)) {
+        if (partition.hasResponsivePrimary()) {
             return false;
         }
-        // Neither a replica nor another gateway responds, so this gateway's own network is the likely cause.
-        return !partition.hasResponsiveReplica();
+        if (hasReply) {
+            return partitionsReachedByPeers.get(partition.getIndex());
+        }
+        // Silence points to this gateway's own network. If the others are down, members stay for any partition that
+        // works.
+        return !hasRefusal || partitions.stream().noneMatch(PartitionClient::hasResponsivePrimary);
     }
 
     private void onIsolated(PartitionClient partition) {

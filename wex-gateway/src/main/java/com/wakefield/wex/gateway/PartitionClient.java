@@ -99,10 +99,6 @@ final class PartitionClient implements ReplicaLink.Listener {
         return primary != null && primary.isResponsive();
     }
 
-    boolean hasResponsiveReplica() {
-        return links.hasResponsiveLink();
-    }
-
     boolean hasCredit(int session) {
         return isPrimaryAccepting() && window.hasCredit(session);
     }

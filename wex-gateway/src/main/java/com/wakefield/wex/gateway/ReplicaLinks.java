@@ -49,10 +49,6 @@ final class ReplicaLinks {
         return links;
     }
 
-    boolean hasResponsiveLink() {
-        return links.stream().anyMatch(ReplicaLink::isResponsive);
-    }
-
     /** Returns the highest epoch of a serving replica, or 0. */
     long getEpoch() {
         return links.stream()

@@ -90,7 +90,7 @@ final class InputReceiver {
     private void append(Frame input) {
         long linkSequence = nextLinkSequence++;
         if (progress != null && replica.canAppend(epoch)) {
-            sequencer.appendLinkInput(progress, linkSequence, input);
+            sequencer.appendLinkInput(progress, linkSequence, input, loop.getNowNs());
         }
     }
 }

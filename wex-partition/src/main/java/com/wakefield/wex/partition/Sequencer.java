@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.matching.MatchingEngine;
@@ -33,6 +35,11 @@ final class Sequencer {
     /** Bounds how long mass cancels can delay other inputs in each replication round trip. */
     private static final int MASS_CANCEL_STEPS_PER_ENTRY = 2;
 
+    /** An entry has one timestamp, so the times at which its inputs' ages were judged may differ only this much. */
+    private static final long MAX_ENTRY_SPAN_NS = MILLISECONDS.toNanos(1);
+
+    private static final long NO_INPUT = Long.MAX_VALUE;
+
     private final Clock clock;
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
@@ -43,6 +50,10 @@ final class Sequencer {
     private final UnsafeBuffer continueInput = Frame.allocate(new ContinueInputEncoder());
     private @Nullable LinkProgress openRun;
     private long continuePosition;
+
+    // When the open entry got its first and its last input from a gateway.
+    private long firstInputNs = NO_INPUT;
+    private long lastInputNs;
 
     /** The last journaled input of one gateway process, whether or not it is saved yet. */
     static final class LinkProgress {
@@ -66,6 +77,7 @@ final class Sequencer {
     void start() {
         progressByLinkId.clear();
         openRun = null;
+        firstInputNs = NO_INPUT;
         continuePosition = 0;
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         if (engine.getTradingDay() == 0) {
@@ -101,12 +113,15 @@ final class Sequencer {
     }
 
     /** Journals input number {@code linkSequence} of a link, unless the journal already has it. */
-    void appendLinkInput(LinkProgress link, long linkSequence, Frame input) {
+    void appendLinkInput(LinkProgress link, long linkSequence, Frame input, long nowNs) {
         if (linkSequence <= link.linkSequence) {
             return;
         }
         if (linkSequence != link.linkSequence + 1) {
             throw new ProtocolException("linkSequence is " + linkSequence + ", expected " + (link.linkSequence + 1));
+        }
+        if (nowNs - MAX_ENTRY_SPAN_NS > firstInputNs) {
+            sealEntry();
         }
         if (link != openRun) {
             closeRun();
@@ -115,9 +130,11 @@ final class Sequencer {
         replica.appendInput(input.getBuffer(), input.getOffset(), input.getLength());
         link.linkSequence = linkSequence;
         openRun = link;
+        firstInputNs = Math.min(firstInputNs, nowNs);
+        lastInputNs = nowNs;
     }
 
-    /** Completes the open entry. Call this before the replica seals it. */
+    /** Completes the open entry. Call this before the replica does its work. */
     void finishEntry() {
         if (!replica.canAppend(replica.getServingEpoch())) {
             return;
@@ -130,6 +147,9 @@ final class Sequencer {
             }
             continuePosition = replica.getEndPosition();
         }
+        if (firstInputNs != NO_INPUT) {
+            sealEntry();
+        }
     }
 
     /** Journals an input that comes from no gateway. The replica must be able to append. */
@@ -140,9 +160,15 @@ final class Sequencer {
 
     private void reserve(int length) {
         if (replica.getRemainingEntryLength() < length + PROGRESS_LENGTH) {
-            closeRun();
-            replica.sealEntry();
+            sealEntry();
         }
+    }
+
+    /** An input is sequenced when it is appended. A pause of this process since then must not date it later. */
+    private void sealEntry() {
+        closeRun();
+        replica.sealEntry(firstInputNs == NO_INPUT ? 0 : clock.getMonotonicNs() - lastInputNs);
+        firstInputNs = NO_INPUT;
     }
 
     private void closeRun() {

@@ -25,15 +25,18 @@ final class EntryClock {
         this.wallClockOffsetNs = measureOffsetNs();
     }
 
-    /** Returns the timestamp of the entry after one with {@code previousTimestampNs}. */
-    long getTimestampNs(long previousTimestampNs) {
+    /**
+     * Returns the timestamp of an entry that was completed {@code ageNs} ago, after one with
+     * {@code previousTimestampNs}.
+     */
+    long getTimestampNs(long ageNs, long previousTimestampNs) {
         long wallClockNs = loop.getClock().getWallClockNs();
         // The loop's time is free to read, but can be old.
         if (Math.abs(wallClockNs - loop.getNowNs() - wallClockOffsetNs) > MAX_HIDDEN_STEP_NS) {
             logStep();
         }
         if (previousTimestampNs - wallClockNs <= MAX_HIDDEN_STEP_NS) {
-            return Math.max(wallClockNs, previousTimestampNs);
+            return Math.max(wallClockNs - ageNs, previousTimestampNs);
         }
         LOG.warn(
                 "timestamps go back by {} ms, to the wall clock of this primary",

@@ -99,11 +99,15 @@ final class PrimaryRole {
     }
 
     void sealEntry() {
+        sealEntry(0);
+    }
+
+    void sealEntry(long ageNs) {
         checkDisk();
         if (!state.isPrimary()) {
             return;
         }
-        journal.sealEntry(state.getEpoch(), entryClock.getTimestampNs(journal.getLastTimestampNs()));
+        journal.sealEntry(state.getEpoch(), entryClock.getTimestampNs(ageNs, journal.getLastTimestampNs()));
         checkDisk();
         if (timedPosition == 0) {
             timedPosition = journal.getEndPosition();

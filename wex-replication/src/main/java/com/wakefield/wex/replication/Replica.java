@@ -170,7 +170,12 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
      * replica steps down instead, and discards the caller's further inputs as a crash would.
      */
     public void sealEntry() {
-        protocol.sealEntry();
+        sealEntry(0);
+    }
+
+    /** Like {@link #sealEntry()}, with the timestamp of {@code ageNs} ago. */
+    public void sealEntry(long ageNs) {
+        protocol.sealEntry(ageNs);
     }
 
     /** Reads the peers' input now, so that {@link #doWork} can apply an entry in the iteration that wrote it. */

@@ -103,8 +103,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return draining;
     }
 
-    void sealEntry() {
-        primaryRole.sealEntry();
+    void sealEntry(long ageNs) {
+        primaryRole.sealEntry(ageNs);
     }
 
     void startHandover(IntPredicate successorFilter) {
