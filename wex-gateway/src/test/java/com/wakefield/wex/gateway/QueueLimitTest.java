@@ -53,6 +53,21 @@ class QueueLimitTest {
     }
 
     @Test
+    void shouldRefuseOrdersThatDidNotFitInTheSocketOfAPausedGateway() {
+        exchange.getSimulation().getNetwork().setSocketBufferBytes(48 * 1024);
+        gateway.pause();
+        sendOrdersForMs(200);
+        exchange.runForMs(10);
+        gateway.resume();
+        exchange.runForMs(300);
+
+        assertThat(member.getReports().stream().skip(1))
+                .hasSize(200 * 20)
+                .allMatch(answer -> answer.reportType() == BUSY);
+        member.enterOrder(ACME);
+    }
+
+    @Test
     void shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary() {
         TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION);
         primary.pause();

@@ -15,22 +15,22 @@ class EntryClockTest {
     @Test
     void shouldBeCurrentAgainOnceAClockThatWasHoursAheadIsCorrected() {
         process.getHost().adjustWallClock(HOURS.toNanos(8));
-        long futureTimestampNs = clock.getTimestampNs(wallClockNs);
+        long futureTimestampNs = clock.getTimestampNs(0, wallClockNs);
         process.getHost().adjustWallClock(-HOURS.toNanos(8));
 
         assertThat(futureTimestampNs).isEqualTo(wallClockNs + HOURS.toNanos(8));
-        assertThat(clock.getTimestampNs(futureTimestampNs)).isEqualTo(wallClockNs);
+        assertThat(clock.getTimestampNs(0, futureTimestampNs)).isEqualTo(wallClockNs);
     }
 
     @Test
     void shouldNotInheritTheWrongTimeOfAnEarlierPrimary() {
-        assertThat(clock.getTimestampNs(wallClockNs + HOURS.toNanos(8))).isEqualTo(wallClockNs);
+        assertThat(clock.getTimestampNs(0, wallClockNs + HOURS.toNanos(8))).isEqualTo(wallClockNs);
     }
 
     @Test
     void shouldHideTheSkewBetweenSynchronizedClocks() {
         long previousTimestampNs = wallClockNs + EntryClock.MAX_HIDDEN_STEP_NS;
 
-        assertThat(clock.getTimestampNs(previousTimestampNs)).isEqualTo(previousTimestampNs);
+        assertThat(clock.getTimestampNs(0, previousTimestampNs)).isEqualTo(previousTimestampNs);
     }
 }

@@ -47,6 +47,25 @@ class ArrivalEstimatorTest {
         assertThat(readAndGetWaitMs(false)).isEqualTo(30);
     }
 
+    @Test
+    void shouldKeepTheAgeOfWhatFollowsAFullReceiveBufferUntilAShortRead() {
+        pauseForMs(1_000);
+
+        assertThat(readAndGetWaitMs(40_000, false)).isEqualTo(1_000);
+        assertThat(readAndGetWaitMs(2_896, false)).isEqualTo(1_001);
+        assertThat(readAndGetWaitMs(500, false)).isEqualTo(1_002);
+        assertThat(readAndGetWaitMs(2_896, false)).isZero();
+    }
+
+    @Test
+    void shouldForgetAFullReceiveBufferAfterAsLongAsTheWait() {
+        pauseForMs(20);
+        readAndGetWaitMs(40_000, false);
+        simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(readAndGetWaitMs(2_896, false)).isZero();
+    }
+
     private void pauseForMs(long durationMs) {
         simulation.runFor(Duration.ofMillis(50));
         process.pause();
@@ -55,8 +74,12 @@ class ArrivalEstimatorTest {
     }
 
     private long readAndGetWaitMs(boolean filledBuffer) {
+        return readAndGetWaitMs(100, filledBuffer);
+    }
+
+    private long readAndGetWaitMs(int length, boolean filledBuffer) {
         process.execute(() -> {
-            estimator.onRead(filledBuffer);
+            estimator.onRead(length, filledBuffer);
             waitNs = loop.getNowNs() - estimator.getArrivalNs();
         });
         simulation.runFor(Duration.ofMillis(1));

@@ -1,43 +1,80 @@
 package com.wakefield.wex.transport;
 
-/** Bounds how long the input of one socket has waited in it: no longer than since the socket was last seen empty. */
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Bounds how long the input of one socket has waited: no longer than since the socket was last seen empty.
+ *
+ * <p>A long wait can fill the receive buffer. More old input then waits at the sender, and follows with gaps in which
+ * the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended.
+ */
 public final class ArrivalEstimator {
+    /** Less than this cannot have filled a receive buffer. */
+    private static final int MIN_OVERFLOW_LENGTH = 32 * 1024;
+
+    private static final int MIN_FULL_SEGMENT_LENGTH = 1_200;
+
+    /** A fast sender has no short reads. Its overflow ends after as long as the wait, or after one retransmission. */
+    private static final long MAX_OVERFLOW_DURATION_NS = MILLISECONDS.toNanos(250);
+
+    private static final long NO_OVERFLOW = Long.MIN_VALUE;
+
     private final EventLoop loop;
     private long arrivalNs;
     private long emptySinceNs;
 
-    /** Whether the socket may hold input that the polls since {@link #emptySinceNs} have not removed. */
-    private boolean hasBacklog;
+    /** Whether the socket may hold input that was not read since. */
+    private boolean hasUnreadInput;
+
+    private long backlogLength;
+    private long overflowEndNs = NO_OVERFLOW;
 
     public ArrivalEstimator(EventLoop loop) {
         this.loop = loop;
     }
 
     /**
-     * Call this for each read, with {@link EventLoop#refreshTime} before the read and this method after it. A read that
-     * has {@code filledBuffer} may have left input behind.
+     * Call this for each read of {@code length} bytes, with {@link EventLoop#refreshTime} before the read and this
+     * method after it. A read that has {@code filledBuffer} may have left input behind.
      */
-    public void onRead(boolean filledBuffer) {
-        if (!hasBacklog) {
-            emptySinceNs = Math.max(emptySinceNs, loop.getEarliestArrivalNs());
-        }
+    public void onRead(int length, boolean filledBuffer) {
+        applyEmptyPolls();
         arrivalNs = emptySinceNs;
-        hasBacklog = filledBuffer;
-        if (!filledBuffer) {
-            emptySinceNs = loop.getNowNs();
+        backlogLength += length;
+        long nowNs = loop.getNowNs();
+        if (overflowEndNs == NO_OVERFLOW
+                && backlogLength >= MIN_OVERFLOW_LENGTH
+                && nowNs - arrivalNs > QueueDelayController.MAX_QUEUED_NS) {
+            overflowEndNs = nowNs + Math.min(nowNs - arrivalNs, MAX_OVERFLOW_DURATION_NS);
+        }
+        boolean isShort = length < MIN_FULL_SEGMENT_LENGTH && !hasUnreadInput;
+        hasUnreadInput = filledBuffer;
+        if (!filledBuffer && (isShort || nowNs >= overflowEndNs)) {
+            endBacklog(nowNs);
         }
     }
 
     /** Call this when the loop stops polling the socket. */
     public void onReadDisabled() {
-        if (!hasBacklog) {
-            emptySinceNs = Math.max(emptySinceNs, loop.getEarliestArrivalNs());
-            hasBacklog = true;
-        }
+        applyEmptyPolls();
+        hasUnreadInput = true;
     }
 
     /** Returns the earliest time at which the input of the latest read can have arrived. */
     public long getArrivalNs() {
         return arrivalNs;
+    }
+
+    private void applyEmptyPolls() {
+        long pollNs = loop.getEarliestArrivalNs();
+        if (!hasUnreadInput && pollNs >= overflowEndNs) {
+            endBacklog(Math.max(emptySinceNs, pollNs));
+        }
+    }
+
+    private void endBacklog(long timeNs) {
+        emptySinceNs = timeNs;
+        backlogLength = 0;
+        overflowEndNs = NO_OVERFLOW;
     }
 }

@@ -240,8 +240,8 @@ public final class Connection {
         return state == State.OPEN ? options.maxFrameLength() : MAX_HANDSHAKE_FRAME_LENGTH;
     }
 
-    void onRead(boolean filledBuffer) {
-        arrivalEstimator.onRead(filledBuffer);
+    void onRead(int length, boolean filledBuffer) {
+        arrivalEstimator.onRead(length, filledBuffer);
     }
 
     void dispatchFrame(Frame frame) {

@@ -41,7 +41,7 @@ final class FrameReader {
         if (socket.read(byteBuffer.limit(capacity).position(partialFrame.length)) < 0) {
             throw new EOFException("the peer closed the connection");
         }
-        connection.onRead(!byteBuffer.hasRemaining());
+        connection.onRead(byteBuffer.position() - partialFrame.length, !byteBuffer.hasRemaining());
         if (partialFrame.length > 0) {
             buffer.putBytes(0, partialFrame.bytes, 0, partialFrame.length);
         }
