@@ -35,6 +35,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [publisher-follows-the-journal](publisher-follows-the-journal.md) | Why a publisher runs its own matcher, and its checkpoints |
 | [conflation-and-credits](conflation-and-credits.md) | Keeping a slow reader within a second of the true book |
 | [feed-latency](feed-latency.md) | Feed staleness, and the subscribers that one relay carries |
+| [feed-isolation](feed-isolation.md) | Quotas, bounded work and bounded memory on the market data ports |
+| [itch-day](itch-day.md) | ITCH's system events, states and times, and their upgrade |
 | [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
 
 ## Operations

@@ -13,4 +13,11 @@ public interface ManagedNode extends Node {
      * repeat revisions. It has the trading day and the partition count that the node was created with.
      */
     default void onConfigChange(ClusterConfig config) {}
+
+    /**
+     * Returns false while clients are reading the end of the trading day. The next day waits a few seconds for them.
+     */
+    default boolean hasFinishedDay() {
+        return true;
+    }
 }

@@ -102,6 +102,11 @@ public final class PublisherNode implements ManagedNode {
     }
 
     @Override
+    public boolean hasFinishedDay() {
+        return !itchFeed.isSendingEndOfDay();
+    }
+
+    @Override
     public void close() {
         engine.close();
         checkpointer.close();

@@ -3,12 +3,14 @@ package com.wakefield.wex.marketdata;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
@@ -52,6 +54,29 @@ class ItchDayTest {
         feed.runFor(3_000);
         assertThat(reader.connection.isClosed()).isTrue();
         assertThat(reader.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldLetASlowReaderFinishTheDayAfterTheOtherNodesHaveLeftIt() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        feed.simulation.getNetwork().setSocketBufferBytes(4_000);
+        SoupReader slow = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1);
+        slow.connection.setReadEnabled(false);
+        feed.tradeFor(1_000);
+        appendInputs(CLOSE, END_OF_DAY);
+        Stream.of("replica-0-0", "replica-0-1", "replica-0-2", "publisher-0-1")
+                .map(feed::getProcess)
+                .forEach(SimulatedProcess::crash);
+        feed.runFor(1_500);
+        ManagedNode publisher = (ManagedNode) feed.getNode(PUBLISHER);
+        assertThat(publisher.hasFinishedDay()).isFalse();
+
+        slow.connection.setReadEnabled(true);
+        feed.runFor(3_000);
+
+        assertThat(slow.getMessages()).isEqualTo(reader.getMessages());
+        assertThat(slow.packets).last().isEqualTo("Z");
+        assertThat(publisher.hasFinishedDay()).isTrue();
     }
 
     @Test

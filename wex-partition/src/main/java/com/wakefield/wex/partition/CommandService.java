@@ -119,6 +119,11 @@ final class CommandService {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         boolean opensMarket = startOfDayCommands.isEmpty() && engine.getMarketStatus() != MarketStatus.CLOSED;
         boolean lacksCommands = !startOfDayCommands.isEmpty() && !engine.hasCommand(ReservedCommandIds.START_OF_DAY);
+        MarketCommand close = MarketCommand.forMarket(MarketCommand.Action.CLOSE);
+        if (lacksCommands && startOfDayCommands.contains(close)) {
+            // Otherwise feeds could show each symbol as trading between its listing and the commands.
+            sequencer.appendOwnInput(close.encodeInput());
+        }
         referenceData.listMissingInputs(engine).forEach(sequencer::appendOwnInput);
         if (opensMarket) {
             // A new cluster's matcher is open already, but ITCH announces market hours only at this input.

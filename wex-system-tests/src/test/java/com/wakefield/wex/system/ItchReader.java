@@ -35,6 +35,9 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     private String session = "";
     private long nextSequence = 1;
     private boolean snapshotEnded;
+    private boolean sessionEnded;
+    private String eventCodes = "";
+    private long lastEventTimeNs;
 
     private record Order(long stock, byte side, long price, long shares) {}
 
@@ -67,7 +70,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         } catch (IOException connectionReset) {
             length = -1;
         }
-        if (length < 0) {
+        if (length < 0 && !sessionEnded) {
             logIn(fallback);
         }
     }
@@ -78,6 +81,19 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
 
     boolean hasSnapshotEnded() {
         return snapshotEnded;
+    }
+
+    boolean hasSessionEnded() {
+        return sessionEnded;
+    }
+
+    String getEventCodes() {
+        return eventCodes;
+    }
+
+    /** Returns the timestamp of the last system event. */
+    long getLastEventTimeNs() {
+        return lastEventTimeNs;
     }
 
     Set<Long> getMatchNumbers() {
@@ -123,7 +139,8 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
 
     @Override
     public void endOfSession(SoupBinTCPClient source) {
-        throw new AssertionError("unexpected end of session");
+        assertThat(eventCodes).as("system events before the end of the session").endsWith("C");
+        sessionEnded = true;
     }
 
     @Override
@@ -145,7 +162,10 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     }
 
     private void applyMessage(Object message) {
-        if (message instanceof ITCH50.AddOrder add) {
+        if (message instanceof ITCH50.SystemEvent event) {
+            eventCodes += (char) event.eventCode;
+            lastEventTimeNs = ((long) event.timestampHigh << Integer.SIZE) | event.timestampLow;
+        } else if (message instanceof ITCH50.AddOrder add) {
             orders.put(add.orderReferenceNumber, new Order(add.stock, add.buySellIndicator, add.price, add.shares));
         } else if (message instanceof ITCH50.OrderExecuted executed) {
             reduceOrder(executed.orderReferenceNumber, executed.executedShares);

@@ -1,5 +1,6 @@
 package com.wakefield.wex.system;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.reference.ReferenceBook;
@@ -7,6 +8,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.checker.reference.ReferenceLevel;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
@@ -22,6 +24,11 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -86,6 +93,35 @@ class MarketDataIT extends SystemTestBase {
             }
             assertThat(expectedLevels).isNotEmpty();
             assertThat(fromStart.getMatchNumbers()).isNotEmpty().isEqualTo(expectedMatchIds);
+        }
+    }
+
+    @Test
+    void shouldAnnounceALaterDayOnceAndEndItsSession() throws IOException {
+        Credentials credentials =
+                cluster.getAccounts(AccessProtocol.ITCH).get(0).credentials();
+        Endpoint endpoint = cluster.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
+        LocalDate firstDay = ClusterDay.parseDate(cluster.tradingDay());
+        runWex("admin close --dir D");
+        runWex("admin next-day --dir D " + firstDay.plusDays(1));
+        try (ItchReader reader = new ItchReader(credentials)) {
+            reader.logIn(endpoint);
+            readUntil(reader, endpoint, () -> reader.getEventCodes().equals("OS"));
+
+            ZoneId zone = ZoneId.of("America/New_York");
+            Instant beforeOpen = Instant.now();
+            runWex("admin open --dir D");
+            readUntil(reader, endpoint, () -> reader.getEventCodes().equals("OSQ"));
+            long delayNs = reader.getLastEventTimeNs()
+                    - LocalTime.ofInstant(beforeOpen, zone).toNanoOfDay();
+            assertThat(Math.floorMod(delayNs, DAYS.toNanos(1)))
+                    .isLessThan(Duration.between(beforeOpen, Instant.now()).toNanos());
+
+            runWex("admin close --dir D");
+            WexProcess nextDay = startWex("admin next-day --dir D " + firstDay.plusDays(2));
+            readUntil(reader, endpoint, reader::hasSessionEnded);
+            assertThat(reader.getEventCodes()).isEqualTo("OSQMEC");
+            nextDay.expectSuccess();
         }
     }
 

@@ -21,6 +21,12 @@ final class RoundScheduler {
     /** The node counts as behind for this long after rounds have queued up, so that it has slack for the next delay. */
     private static final long BEHIND_HOLD_NS = MILLISECONDS.toNanos(500);
 
+    /** The work of one iteration, in subscriptions. A group with more takes turns with the other due groups. */
+    private static final int MAX_COST_PER_ITERATION = 16 * 1024;
+
+    /** A session's write costs about as much as this many subscriptions. */
+    private static final int SESSION_COST = 16;
+
     private final EventLoop loop;
     private final Map<Schedule, Group> groups = new HashMap<>();
     private final ArrayDeque<Group> idleGroups = new ArrayDeque<>();
@@ -41,6 +47,7 @@ final class RoundScheduler {
         long phaseMs = addedSessionCount++ % phaseCount * intervalMs / phaseCount;
         Group group = groups.computeIfAbsent(new Schedule(intervalMs, phaseMs), Group::new);
         group.sessions.add(session);
+        group.restartUnfinishedRound();
         return group;
     }
 
@@ -68,7 +75,9 @@ final class RoundScheduler {
         private final Schedule schedule;
         private final List<SubscriberSession> sessions = new ArrayList<>();
         private final Timer timer = loop.createTimer(this::onDue);
-        private boolean overdue;
+        private int remainingSessionCount;
+        private int nextSessionIndex;
+        private boolean hasNewRound;
 
         @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
         private long loadedSum;
@@ -79,7 +88,9 @@ final class RoundScheduler {
         }
 
         void removeSession(SubscriberSession session) {
-            if (sessions.remove(session) && sessions.isEmpty()) {
+            sessions.remove(session);
+            restartUnfinishedRound();
+            if (sessions.isEmpty()) {
                 timer.cancel();
                 groups.remove(schedule);
                 idleGroups.remove(this);
@@ -89,7 +100,12 @@ final class RoundScheduler {
 
         /** Returns whether the round is waiting behind those of other groups. */
         boolean isOverdue() {
-            return overdue;
+            return remainingSessionCount > 0;
+        }
+
+        // After sessions were added or removed, the remaining count no longer covers all unvisited ones.
+        private void restartUnfinishedRound() {
+            remainingSessionCount = isOverdue() ? sessions.size() : 0;
         }
 
         private void scheduleRound() {
@@ -102,22 +118,34 @@ final class RoundScheduler {
             if (!dueGroups.isEmpty()) {
                 behindUntilNs = loop.getNowNs() + BEHIND_HOLD_NS;
             }
-            overdue = true;
-            dueGroups.add(this);
+            if (!isOverdue()) {
+                dueGroups.add(this);
+            }
+            remainingSessionCount = sessions.size();
+            hasNewRound = true;
             if (!roundTimer.isScheduled()) {
                 runNextRound();
             }
         }
 
         private void runRound() {
-            overdue = false;
-            idleGroups.add(this);
-            for (int index = 0; index < sessions.size(); index++) {
-                loadedSum += sessions.get(index).loadState();
+            if (hasNewRound) {
+                hasNewRound = false;
+                idleGroups.add(this);
             }
-            // Backwards, because a session whose write fails may remove itself.
-            for (int index = sessions.size() - 1; index >= 0; index--) {
-                sessions.get(index).onRoundDue();
+            int count = 0;
+            for (int cost = 0; count < remainingSessionCount && cost < MAX_COST_PER_ITERATION; count++) {
+                SubscriberSession session = sessions.get((nextSessionIndex + count) % sessions.size());
+                loadedSum += session.loadState();
+                cost += SESSION_COST + session.getSubscriptionCount();
+            }
+            // A connection whose write fails closes its session later, from the event loop.
+            for (; count > 0; count--, remainingSessionCount--) {
+                nextSessionIndex %= sessions.size();
+                sessions.get(nextSessionIndex++).onRoundDue();
+            }
+            if (isOverdue()) {
+                dueGroups.add(this);
             }
         }
     }

@@ -89,9 +89,16 @@ public final class ItchFeed implements AutoCloseable {
         this.current = current;
     }
 
-    /** Makes the readers move to another publisher, because ITCH cannot mark data as stale. */
+    /** Makes the readers move to another publisher, because ITCH cannot mark data as stale. An ended day has none. */
     public void disconnectReaders() {
-        itchServer.disconnectAll("this publisher is not current");
+        if (!announcer.getState().hasEnded()) {
+            itchServer.disconnectAll("this publisher is not current");
+        }
+    }
+
+    /** Returns whether the day has ended, and a reader has yet to reach End of Session and disconnect. */
+    public boolean isSendingEndOfDay() {
+        return announcer.getState().hasEnded() && itchServer.hasReaders();
     }
 
     /** Replaces the ITCH accounts, and disconnects the readers whose account is not among them. */

@@ -97,6 +97,10 @@ final class SoupServer implements Agent {
         disconnectAll("the current session is " + getSessionName());
     }
 
+    boolean hasReaders() {
+        return !readers.isEmpty();
+    }
+
     Quota getReaderQuota() {
         return readerQuota;
     }

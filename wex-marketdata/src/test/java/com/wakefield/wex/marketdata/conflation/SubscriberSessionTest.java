@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -39,6 +40,8 @@ class SubscriberSessionTest {
             new Conflator(process.getLoop(), LISTINGS, source, new FeedLimits(20, 30, 1 << 20, 1 << 20));
     private final EncodingCache encodings =
             new EncodingCache(conflator.getTopics(), (symbol, book) -> source.encodeBook(symbol));
+
+    private FeedQuotas quotas = conflator.getAccountQuotas();
 
     @ParameterizedTest
     @ValueSource(ints = {5, 50, 500})
@@ -99,6 +102,24 @@ class SubscriberSessionTest {
     }
 
     @Test
+    void shouldSpreadTheRoundOfALargeGroupOverIterations() {
+        quotas = conflator.getNodeQuotas();
+        List<Reader> readers =
+                Stream.generate(() -> new Reader(SYMBOLS.get(0))).limit(3_000).toList();
+        Supplier<List<Reader>> updatedReaders = () -> readers.stream()
+                .filter(reader -> reader.sentSymbols.size() == 2)
+                .toList();
+
+        process.execute(() -> markChanged(SYMBOLS.get(0)));
+        simulation.runUntil(() -> !updatedReaders.get().isEmpty(), Duration.ofMillis(1));
+        assertThat(updatedReaders.get()).hasSizeLessThan(1_000);
+
+        updatedReaders.get().get(0).session.close();
+        simulation.runFor(Duration.ofMillis(1));
+        assertThat(updatedReaders.get()).hasSize(3_000);
+    }
+
+    @Test
     void shouldEncodeAVersionOnceForAllSubscribers() {
         List<Reader> readers =
                 Stream.generate(() -> new Reader(SYMBOLS.get(0))).limit(5).toList();
@@ -134,7 +155,6 @@ class SubscriberSessionTest {
 
     @Test
     void shouldRefuseConnectionsPastTheLimitUntilOthersEnd() {
-        FeedQuotas quotas = conflator.getAccountQuotas();
         List<FeedQuotas.Reservation> reservations =
                 Stream.generate(() -> quotas.tryReserve("feed-1")).limit(16).toList();
         assertThat(reservations).doesNotContainNull();
@@ -148,7 +168,6 @@ class SubscriberSessionTest {
 
     @Test
     void shouldRefuseOnlyLargeOutputBuffersOnceAnAccountHasUsedItsQuota() {
-        FeedQuotas quotas = conflator.getAccountQuotas();
         assertThat(quotas.tryReserve("feed-1").trySetOutputBytes(840_000)).isTrue();
 
         assertThat(quotas.tryReserve("feed-1").trySetOutputBytes(100_000)).isFalse();
@@ -188,7 +207,7 @@ class SubscriberSessionTest {
     }
 
     private final class Reader implements UpdateSink {
-        final FeedQuotas.Reservation reservation = conflator.getAccountQuotas().tryReserve("feed-1");
+        final FeedQuotas.Reservation reservation = quotas.tryReserve("feed-1");
         final SubscriberSession session;
         final Set<Long> writeTimesMs = new HashSet<>();
         final List<Long> sentSymbols = new ArrayList<>();
