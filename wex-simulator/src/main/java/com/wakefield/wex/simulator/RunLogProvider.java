@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.Marker;
@@ -9,6 +10,13 @@ import org.slf4j.helpers.NOP_FallbackServiceProvider;
 
 /** The SLF4J provider that sends the log messages of simulated nodes to the {@link RunLog} of their thread. */
 public final class RunLogProvider extends NOP_FallbackServiceProvider {
+    private static volatile Consumer<Throwable> failureListener = failure -> {};
+
+    /** Passes the exceptions that any thread logs as a warning or an error to {@code listener}. */
+    static void setFailureListener(Consumer<Throwable> listener) {
+        failureListener = listener;
+    }
+
     @Override
     public ILoggerFactory getLoggerFactory() {
         return name -> new RunLogger();
@@ -21,6 +29,9 @@ public final class RunLogProvider extends NOP_FallbackServiceProvider {
         protected void handleNormalizedLoggingCall(
                 Level level, Marker marker, String pattern, Object[] arguments, Throwable throwable) {
             RunLog.record(RunLog.getCurrentHostName(), "log: " + pattern, arguments);
+            if (throwable != null && level.toInt() >= Level.WARN.toInt()) {
+                failureListener.accept(throwable);
+            }
         }
 
         @Override

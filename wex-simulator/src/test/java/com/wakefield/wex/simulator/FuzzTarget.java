@@ -18,6 +18,8 @@ interface FuzzTarget extends AutoCloseable {
         }
         factories.put("websocket-tls", WebSocketTlsFuzzTarget::new);
         factories.put("admin", AdminFuzzTarget::new);
+        factories.put("http", () -> new HttpFuzzTarget(false));
+        factories.put("http-tls", () -> new HttpFuzzTarget(true));
         factories.put("order-client", ClientFuzzTarget::createForTradingSession);
         factories.put("feed-client", ClientFuzzTarget::createForFeedClient);
         return factories;

@@ -26,7 +26,7 @@ import java.util.List;
 final class ProbedExchange implements AutoCloseable {
     /** The trading sessions after the trader's, which no client uses. */
     static final int SPARE_SESSION_COUNT = 200;
-    /** The HTTP port is served outside the event loop, so it is not simulated. */
+    /** The ports that a simulated node opens by itself. */
     static final List<Service> SERVICES = List.of(
             Service.ORDER,
             Service.FEED,
