@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.fix.FixGatewayNode;
+import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.MessageWriter;
 import com.wakefield.wex.transport.Credentials;
@@ -30,11 +31,11 @@ public final class FixDailyLimit {
     private final String directory;
     private final Credentials credentials;
     private final MessageWriter writer = new MessageWriter();
-    private final MessageReader reader = new MessageReader(this::onMessage);
+    private final MessageReader reader = new MessageReader();
     private final ByteBuffer input = ByteBuffer.allocateDirect(1 << 20);
     private final ByteBuffer output = ByteBuffer.allocateDirect(1 << 20);
     private SocketChannel channel;
-    private FIXMessage lastReply;
+    private Fields lastReply;
     private long sentCount;
     private long receivedCount;
 
@@ -126,7 +127,7 @@ public final class FixDailyLimit {
             if (channel.read(input) < 0) {
                 throw new IOException("the FIX gateway closed the connection");
             }
-            reader.read(input.flip());
+            reader.read(input.flip(), this::onMessage);
             input.compact();
         }
         if (!("|" + lastReply).contains("|" + expectedField + "|")) {
@@ -134,9 +135,9 @@ public final class FixDailyLimit {
         }
     }
 
-    private void onMessage(FIXMessage message) {
+    private void onMessage(Fields message) {
         lastReply = message;
-        if (message.getMsgSeqNum() != ++receivedCount) {
+        if (message.getInteger(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE) != ++receivedCount) {
             throw new IllegalStateException("expected MsgSeqNum " + receivedCount + " in " + message);
         }
     }

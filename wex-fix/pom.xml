@@ -75,4 +75,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../docs/fix</directory>
+        <includes>
+          <include>WEX-FIX44.xml</include>
+        </includes>
+        <targetPath>com/wakefield/wex/fix/dictionary</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -65,6 +65,11 @@
     <field name="targetClOrdId" id="8" type="ClOrdId" description="Of a cancel, replace or status request."/>
     <field name="refusalReason" id="9" type="uint8" description="Why the primary refuses the request, or 0."/>
     <field name="possResend" id="10" type="BooleanType"/>
+    <field name="memberTimeMs" id="11" type="OptionalInt64" sinceVersion="2"
+      description="By the member's clock, when it sent a cancel, or created an order that has PossResend."/>
+    <field name="refusedTag" id="12" type="OptionalUint16" sinceVersion="2" description="The cause of refusalReason."/>
+    <field name="statedFlags" id="13" type="OptionalUint8" sinceVersion="2"
+      description="The bits of the request's flags for which the message has a field."/>
   </sbe:message>
 
   <sbe:message name="FixReportInput" id="205" description="The payload is a Report frame.">
@@ -84,13 +89,27 @@
     <field name="session" id="1" type="int32"/>
   </sbe:message>
 
+  <sbe:message name="FixUpgradeInput" id="209" description="Changes the rules for the inputs that follow.">
+    <field name="formatVersion" id="1" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="FixConfirmationInput" id="212" description="A member has received reports.">
+    <field name="endPosition" id="1" type="int64" description="In the session's list of unconfirmed reports."/>
+    <field name="session" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="FixRestrictInput" id="213" description="A session has used its share of the shard's memory.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- The two stored messages cannot grow: their lengths determine the slots of the output log. -->
   <sbe:message name="FixSessionMessage" id="210" description="A sent message that concerns no order.">
     <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest."/>
     <field name="refTagId" id="2" type="int32"/>
     <field name="heartBtInt" id="3" type="int32"/>
     <field name="cancelOnDisconnectMs" id="4" type="int32"/>
     <field name="msgType" id="5" type="char"/>
-    <field name="rejectReason" id="6" type="uint8"/>
+    <field name="rejectReason" id="6" type="uint8" description="1 in a Logout that refuses a Logon."/>
     <field name="resetSeqNum" id="7" type="BooleanType"/>
     <field name="refMsgType" id="8" type="FixMsgType"/>
     <field name="text" id="9" type="FixText" description="TestReqID in a Heartbeat or TestRequest."/>
@@ -100,7 +119,7 @@
     <field name="transactNs" id="1" type="int64"/>
     <field name="execSequence" id="2" type="int64" description="The reportSequence of an event, or the session's count."/>
     <field name="symbolSequence" id="3" type="int64" description="0 unless the message reports an event."/>
-    <field name="matchId" id="4" type="int64"/>
+    <field name="matchId" id="4" type="int64" description="In a refusal, the tag that caused it, or 0."/>
     <field name="lastQuantity" id="5" type="int32" description="Shares traded, or orders of a mass cancel."/>
     <field name="lastPrice" id="6" type="int32"/>
     <field name="order" id="7" type="FixOrder"/>

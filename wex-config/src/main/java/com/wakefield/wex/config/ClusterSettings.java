@@ -11,6 +11,7 @@ import java.time.ZoneId;
  * @param maxOpenOrders the limit of all sessions together in each partition
  * @param maxSweepOrders the most resting orders that one incoming order may reach
  * @param reservedOrders the resting orders for which each matcher allocates memory at start, rather than while trading
+ * @param fixStateBytes the memory for the orders and ClOrdIDs of a FIX shard; 0 derives it from the host's
  * @param warmUp whether nodes compile their code at start, on hosts that have the cores for it
  * @param feedIntervalMs how often a publisher passes each changed book to the relay tree
  * @param timeZone the exchange's, for times of day such as those of ITCH
@@ -23,6 +24,7 @@ public record ClusterSettings(
         int maxOpenOrders,
         int maxSweepOrders,
         int reservedOrders,
+        long fixStateBytes,
         boolean warmUp,
         int feedIntervalMs,
         ZoneId timeZone) {
@@ -37,6 +39,7 @@ public record ClusterSettings(
             5_000_000,
             25_000,
             1_500_000,
+            0,
             true,
             10,
             ZoneId.of("America/New_York"));
@@ -48,6 +51,9 @@ public record ClusterSettings(
         requirePositive("max_sweep_orders", maxSweepOrders);
         if (reservedOrders < 0) {
             throw new IllegalArgumentException("reserved_orders = " + reservedOrders + " must be at least 0");
+        }
+        if (fixStateBytes < 0) {
+            throw new IllegalArgumentException("fix_state_bytes = " + fixStateBytes + " must be at least 0");
         }
         if (feedIntervalMs < 1 || feedIntervalMs > MAX_FEED_INTERVAL_MS) {
             throw new IllegalArgumentException(

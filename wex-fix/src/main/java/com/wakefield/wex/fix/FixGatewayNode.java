@@ -3,10 +3,13 @@ package com.wakefield.wex.fix;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.fix.session.FixCounters;
 import com.wakefield.wex.fix.session.FixDirectory;
 import com.wakefield.wex.fix.session.SessionServer;
@@ -25,6 +28,7 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Socket;
+import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +44,17 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     /** A poll is two empty reads. See journal/fix-load.md. */
     private static final int MAX_ACK_POLL_COUNT = 32;
 
+    /** A snapshot needs a second copy of the state, so a node takes up to half of its memory. */
+    private static final int HOST_MEMORY_DIVISOR = 4;
+
+    /** Two copies fit into the direct memory that the launcher allows. */
+    private static final long MAX_DEFAULT_STATE_BYTES = 16L << 30;
+
     private final EventLoop loop;
     private final FixState.Day day;
     private final Optional<SSLContext> tlsContext;
     private final Replica<FixState> replica;
+    private final long maxStateBytes;
     private final FixPort port;
     private final MemoryReserver memoryReserver;
     private final FixCounters counters = new FixCounters();
@@ -76,11 +87,15 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.directory = new FixDirectory(config, shard);
         this.day = new FixState.Day(
                 config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
+        this.maxStateBytes = computeMaxStateBytes(config, node);
         this.tlsContext = config.tls().createServerContext(Service.FIX);
         ReplicaOptions options = ReplicaOptions.forNode(config, node, logSizes, PAUSE_TOLERANCE_NS);
         this.replica = new Replica<>(loop, disk, options, conditions, FixState::new, new Listener());
         this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
         this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
+        // Parsing it at the first Logon would pause the event loop.
+        requireNonNull(FixDictionary.INSTANCE);
+        loop.enablePauseDetection();
         loop.addAgent(this::doWork);
     }
 
@@ -121,6 +136,19 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         sink.addGauge("fix_proxied_connections", "FIX connections passed on to the primary.", port.getProxyCount());
         sink.addGauge("fix_state_bytes", "Memory of the orders and ClOrdIDs.", (double)
                 replica.getStateMachine().getNativeMemoryBytes());
+        sink.addGauge("fix_state_limit_bytes", "The limit of fix_state_bytes.", (double) maxStateBytes);
+    }
+
+    private static long computeMaxStateBytes(ClusterConfig config, NodeConfig node) {
+        if (config.settings().fixStateBytes() > 0) {
+            return config.settings().fixStateBytes();
+        }
+        long hostBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long nodeCount = config.getNodes(NodeKind.FIX_GATEWAY).stream()
+                .filter(other -> other.host().equals(node.host()))
+                .count();
+        return Math.min(MAX_DEFAULT_STATE_BYTES, hostBytes / nodeCount / HOST_MEMORY_DIVISOR);
     }
 
     private int doWork(long nowNs) {
@@ -165,7 +193,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             }
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
-                server = new SessionServer(loop, replica, directory, day, counters);
+                server = new SessionServer(loop, replica, directory, day, maxStateBytes, counters);
             }
         }
 

@@ -110,18 +110,20 @@ class FailoverTest {
     @Test
     void shouldSendNothingUnsavedAndRefuseOrdersButNotCancelsWhileBothBackupsArePaused() {
         TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=resting");
+        exchange.runForMs(2_000);
         List<SimulatedProcess> backups = exchange.getFixBackupProcesses();
         backups.forEach(SimulatedProcess::pause);
 
         member.sendOrder("11=A");
         exchange.runForMs(300);
         member.sendOrder("11=B");
-        member.send("35=F|11=C|41=A");
+        member.send("35=F|11=C|41=resting");
 
         member.expectSilence();
         backups.forEach(SimulatedProcess::resume);
         member.expectMessage("150=8|11=B|5002=100");
-        member.expectMessage("150=0|11=A");
+        member.expectMessage("150=8|11=A|5002=100|5003=65534");
         member.expectMessage("150=4|11=C");
     }
 

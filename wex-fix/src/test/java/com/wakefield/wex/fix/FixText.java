@@ -27,6 +27,10 @@ final class FixText {
         return fields;
     }
 
+    static boolean isHeaderTag(int tag) {
+        return DICTIONARIES.get(0).isHeaderField(tag);
+    }
+
     /** Adds BeginString, BodyLength and CheckSum to {@code body}, whose every field ends with a bar. */
     static String frameBody(String body) {
         String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\001');

@@ -59,7 +59,7 @@ class OrderEntryTest {
         buyer.expectMessage("150=5|11=B|41=A|37=1000|198=2000|38=200|44=11.00");
         buyer.expectMessage("150=5|11=C|41=B|37=1000|198=2000|151=50");
         buyer.expectMessage("150=4|11=D|41=C|151=0");
-        buyer.expectMessage("35=9|11=E|41=C|39=4|434=1|102=0");
+        buyer.expectMessage("35=9|11=E|41=D|39=4|434=1|102=0");
     }
 
     @Test
@@ -138,7 +138,15 @@ class OrderEntryTest {
         "59=1, 35=8|150=8|103=11",
         "18=G, 35=8|150=8|5002=106",
         "111=10, 35=8|150=8|5002=106",
-        "1=account|21=1|9999=x, 35=8|150=0",
+        "110=1.5, 35=8|150=8|58=unsupported field or value: tag 110 (MinQty)",
+        "110=99999999999, 35=8|150=8|5002=106",
+        "210=10, 35=8|150=8|5002=106",
+        "168=20270108-23:00:00, 35=8|150=8|103=11|58=unsupported field or value: tag 168 (EffectiveTime)",
+        "167=OPT, 35=8|150=8|58=unsupported field or value: tag 167 (SecurityType)",
+        "48=ZETA|22=8, 35=8|150=8|5002=106",
+        "65=A, 35=8|150=8|103=1|55=ACME.A",
+        "65=TOOLONG, 35=8|150=8|103=1",
+        "1=account|21=1|50=desk|57=book, 35=8|150=0",
         "44=ten, 35=3|371=44|373=6|45=2|372=D",
         "54=Z, 35=3|371=54|373=5",
         "38=, 35=3|371=38|373=4",
@@ -159,6 +167,82 @@ class OrderEntryTest {
         buyer.expectMessage("150=8|11=B|5002=19|58=post only");
         buyer.enterOrder("11=C|54=2|5005=2");
         buyer.expectMessage("150=4|11=A|5002=3");
+    }
+
+    @Test
+    void shouldTradeAndCancelTheShareClassThatSymbolSfxNames() {
+        buyer.enterOrder("11=common|55=ZETA");
+        buyer.sendOrder("11=class B|55=ZETA|65=B");
+        buyer.expectMessage("150=0|55=ZETA.B");
+        buyer.sendOrder("35=G|11=replace|41=class B|55=ZETA|65=B|38=50");
+        buyer.expectMessage("150=5|55=ZETA.B");
+
+        buyer.send("35=q|11=cancel|530=1|55=ZETA|65=B");
+
+        buyer.expectMessage("150=4|11=replace");
+        buyer.expectMessage("35=r|533=1|55=ZETA.B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "21=1, 18=6, 35=9|5002=105|58=a replace can change only OrderQty and Price: tag 18 (ExecInst)",
+        "21=1, 5005=1, 35=9|5002=105",
+        "5005=2, 5005=0, 35=9|5002=105",
+        "18=6|5005=1, 18=6|5005=1, 35=9|5002=19",
+        "18=6, 21=1, 35=9|5002=19"
+    })
+    void shouldHonorOrRefuseTheProtectionsThatAReplaceStates(String ofOrder, String ofReplace, String expectedReply) {
+        seller.enterOrder("11=offer|54=2|44=11");
+        buyer.enterOrder("11=A|" + ofOrder);
+
+        buyer.sendOrder("35=G|11=B|41=A|44=11|" + ofReplace);
+
+        buyer.expectMessage(expectedReply);
+        seller.expectSilence();
+    }
+
+    @Test
+    void shouldAmendTheQuantityOfAReplaceToWhatHasFilled() {
+        buyer.enterOrder("11=A|38=1000");
+        seller.enterOrder("11=A|54=2|38=700");
+        buyer.expectMessage("150=F");
+
+        buyer.sendOrder("35=G|11=B|41=A|38=500");
+
+        buyer.expectMessage("150=5|39=2|38=700|14=700|151=0");
+    }
+
+    @Test
+    void shouldNameTheLastAcceptedClOrdIdInACancelReject() {
+        buyer.enterOrder("11=A");
+        buyer.sendOrder("35=G|11=B|41=A|38=200");
+        buyer.expectMessage("150=5");
+
+        buyer.sendOrder("35=G|11=C|41=A|44=10.001");
+        buyer.expectMessage("35=9|11=C|41=B");
+        buyer.sendOrder("35=G|11=D|41=C|54=2");
+        buyer.expectMessage("35=9|11=D|41=B");
+    }
+
+    @Test
+    void shouldAnswerADuplicateAfterItsOriginal() {
+        for (String request : List.of(
+                TestInitiator.formatOrder("11=A"), TestInitiator.formatOrder("35=G|11=B|41=A"), "35=q|11=C|530=7")) {
+            buyer.send(request);
+            buyer.send(request);
+            buyer.send(request + "|97=Y");
+        }
+
+        buyer.expectMessage("11=A|150=0");
+        buyer.expectMessage("11=A|150=8|39=0|103=6");
+        buyer.expectMessage("11=A|150=I|39=0");
+        buyer.expectMessage("11=B|150=5");
+        buyer.expectMessage("11=B|35=9|102=6");
+        buyer.expectMessage("11=B|35=9|102=6");
+        buyer.expectMessage("11=B|150=4");
+        buyer.expectMessage("11=C|531=7|533=1");
+        buyer.expectMessage("11=C|531=0|5002=101");
+        buyer.expectMessage("11=C|531=0|5002=101");
     }
 
     @Test
@@ -190,6 +274,7 @@ class OrderEntryTest {
         seller.enterOrder("11=of another member");
         TradingSession session =
                 exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
+        exchange.waitUntil(session::isLoggedIn);
         session.enter(7, Symbols.encode("ZETA"), Side.SELL, 100, Prices.parse("12"), TimeInForce.DAY);
         session.reduce(7, Symbols.encode("ZETA"), 60);
         exchange.waitUntil(() -> session.getUnansweredCount() == 0);

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Node;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -20,12 +24,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
-    private static final int UNTIMED_REQUEST_COUNT = 32;
-
     /** Large enough that a backlog is applied from memory. */
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
-    private final TestExchange exchange = new TestExchange(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES);
+    /** A sync's jitter would add a margin to the limit that these tests measure. */
+    private final TestExchange exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
 
     @AfterEach
     void closeExchange() {
@@ -35,16 +38,15 @@ class OverloadTest {
     @Test
     void shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups() {
         TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=resting");
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
 
         sendOrders(member, 0, 100);
-        member.send("35=F|11=cancel|41=0");
+        member.send("35=F|11=cancel|41=resting");
         exchange.runForMs(7);
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
 
-        IntStream.range(UNTIMED_REQUEST_COUNT, 100)
-                .forEach(index -> member.expectMessage("150=8|5002=100|11=" + index));
-        IntStream.range(0, UNTIMED_REQUEST_COUNT).forEach(index -> member.expectMessage("150=0|11=" + index));
+        IntStream.range(0, 100).forEach(index -> member.expectMessage("150=8|5002=100|11=" + index));
         member.expectMessage("150=4|11=cancel");
         member.expectSilence();
     }
@@ -59,6 +61,64 @@ class OverloadTest {
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
 
         assertThat(countAcceptedOrders(member, 200)).isEqualTo(200);
+    }
+
+    @Test
+    void shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway() {
+        TestInitiator member = exchange.logOn("fix-1");
+        List<SimulatedProcess> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY).stream()
+                .map(exchange::getProcess)
+                .toList();
+
+        sendOrderWhileBackupsPause(member, "11=A");
+        assertThat(Integer.parseInt(member.expectMessage("150=0").get(WexTags.QUEUED_MICROS)))
+                .isBetween(2_500, 5_000);
+
+        sendOrderWhileBackupsPause(member, "11=B");
+        gateways.forEach(SimulatedProcess::pause);
+        exchange.runForMs(4);
+        gateways.forEach(SimulatedProcess::resume);
+        member.expectMessage("150=8|11=B|5002=100");
+    }
+
+    @Test
+    void shouldRefuseAnOrderThatWaitedInTheSocketOfAnIdlePausedPrimary() {
+        TestInitiator member = exchange.logOn("fix-1");
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+        exchange.runForMs(50);
+
+        primary.pause();
+        member.sendOrder("11=A");
+        exchange.runForMs(20);
+        primary.resume();
+
+        member.expectMessage("150=8|5002=100");
+        member.enterOrder("11=B");
+    }
+
+    @Test
+    void shouldAnswerBusyAndCopyNothingWhenAPartitionExpiresAnOrder() {
+        TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
+        TestInitiator member = exchange.logOn("fix-1");
+        SimulatedProcess matcher = exchange.getConfig().getReplicas(0).stream()
+                .filter(replica -> exchange.getNode(replica).getRole() == Node.Role.PRIMARY)
+                .map(exchange::getProcess)
+                .findAny()
+                .orElseThrow();
+        member.enterOrder("11=A");
+
+        matcher.pause();
+        member.sendOrder("11=B");
+        exchange.runForMs(20);
+        matcher.resume();
+
+        member.expectMessage("150=8|11=B|5002=100");
+        member.enterOrder("11=C");
+        dropCopy.expectMessage("11=A|17=3-0-1");
+        dropCopy.expectMessage("11=C|17=3-0-3");
+        assertThat(RecordedMetrics.collectFrom(exchange.getNode(exchange.getFixPrimary())))
+                .containsEntry("fix_busy_replies", 1.0)
+                .containsEntry("fix_sessions", 2.0);
     }
 
     @Test
@@ -88,7 +148,7 @@ class OverloadTest {
         sendOrders(heavyMember, 0, 100);
         exchange.runForMs(7);
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
-        assertThat(countAcceptedOrders(heavyMember, 100)).isEqualTo(UNTIMED_REQUEST_COUNT);
+        assertThat(countAcceptedOrders(heavyMember, 100)).isZero();
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
 
         primary.execute(primary::pause);
@@ -98,7 +158,7 @@ class OverloadTest {
         exchange.runForMs(2);
         primary.resume();
 
-        assertThat(countAcceptedOrders(heavyMember, 100)).isLessThanOrEqualTo(UNTIMED_REQUEST_COUNT);
+        assertThat(countAcceptedOrders(heavyMember, 100)).isLessThanOrEqualTo(8);
         assertThat(countAcceptedOrders(lightMember, 8)).isEqualTo(8);
     }
 
@@ -141,6 +201,13 @@ class OverloadTest {
         exchange.waitUntil(() -> replica.getAppliedPosition() == replica.getEndPosition());
 
         assertThat(unappliedLengths).containsExactly(0L);
+    }
+
+    private void sendOrderWhileBackupsPause(TestInitiator member, String fields) {
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+        member.sendOrder(fields);
+        exchange.runForMs(3);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
     }
 
     private static void sendOrders(TestInitiator member, int firstClOrdId, int endClOrdId) {

@@ -64,7 +64,7 @@ final class RecoveringInitiator extends TestInitiator {
         assertThat(msgType).as(message::toString).isNotIn("3", "j");
         switch (msgType) {
             case "5" -> {
-                assertThat(message.get(FIX44Tags.Text)).containsAnyOf("another connection", "no reply");
+                assertThat(message.get(FIX44Tags.Text)).contains("no reply");
                 return;
             }
             case "4" ->

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionProtocolTest {
     private final TestExchange exchange = new TestExchange();
@@ -24,23 +25,47 @@ class SessionProtocolTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "554=wrong, wrong Password",
-        "49=native-1, unknown SenderCompID",
-        "56=NYSE, tag 56 must be WEX",
-        "35=0, must be a Logon",
-        "108=-1, tag 108 must be from 0 to 3600",
-        "52=20000101-00:00:00, tag 52 must be within 120 s",
-        "141=Y|34=2, tag 34 must be 1"
-    })
-    void shouldRefuseAnInvalidLogonWithoutUsingASequenceNumber(String fields, String expectedText) {
+    @ValueSource(strings = {"554=wrong", "49=native-1", "49=unknown", "56=NYSE", "35=0", "52=20000101-00:00:00"})
+    void shouldDisconnectWithoutALogoutIfTheLogonNamesNoSession(String fields) {
         TestInitiator refused = exchange.connect("fix-1");
         refused.sendLogon(fields);
-        refused.expectLogout(expectedText);
+        refused.expectDisconnectWithoutMessage();
 
         TestInitiator accepted = exchange.connect("fix-1");
         accepted.sendLogon("");
         accepted.expectMessage("35=A|34=1|108=30");
+    }
+
+    @Test
+    void shouldDisconnectAtOnceIfTheFirstMessageIsGarbled() {
+        TestInitiator refused = exchange.connect("fix-1");
+        refused.sendBytes(FixText.frameBody("35=A|34=1|49=fix-1|56=WEX|").replace("9=26", "9=20"));
+        refused.expectDisconnectWithoutMessage();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "108=-1, tag 108 must be from 0 to 3600",
+        "141=Y|34=2, tag 34 must be 1",
+        "34=2, 'MsgSeqNum too low, expecting 3 but received 2'",
+        "789=4, tag 789 must be at most 3",
+        "464=Y, tag 464 or its value is not supported",
+        "383=100, tag 383 must be at least 1024",
+        "9999=x, tag 9999 is not defined"
+    })
+    void shouldRefuseAnInvalidLogonWithTheNextSequenceNumberOfItsSession(String fields, String expectedText) {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        member.reconnect();
+
+        member.sendLogon("34=3|" + fields);
+
+        assertThat(member.expectMessage("35=5|34=3").get(FIX44Tags.Text)).contains(expectedText);
+        member.expectDisconnectWithoutMessage();
+        member.reconnect();
+        member.sendLogon("789=4");
+        member.expectMessage("35=A|34=4");
+        member.enterOrder("11=B");
     }
 
     @Test
@@ -69,7 +94,7 @@ class SessionProtocolTest {
         TestInitiator first = exchange.logOn("fix-1");
         TestInitiator second = exchange.connect("fix-1");
         second.sendLogon("141=Y");
-        second.expectLogout("another connection");
+        second.expectDisconnectWithoutMessage();
         first.send("35=0|112=" + first.expectMessage("35=1").get(FIX44Tags.TestReqID));
         exchange.runForMs(3_000);
         first.enterOrder("11=A");
@@ -77,7 +102,7 @@ class SessionProtocolTest {
         first.process.getHost().losePower();
         TestInitiator standby = exchange.connect("fix-1");
         standby.sendLogon("34=4");
-        standby.expectLogout("another connection");
+        standby.expectDisconnectWithoutMessage();
         exchange.runForMs(3_000);
         standby.reconnect();
         standby.sendLogon("34=4");
@@ -238,9 +263,11 @@ class SessionProtocolTest {
         member.sendLogon("");
         member.expectMessage("35=A");
 
-        IntStream.range(0, 20).forEach(index -> member.sendOrder("11=" + index));
+        // The buffers also slow the journal's links, so orders that did not wait for their replies would expire.
+        IntStream.range(0, 20).forEach(index -> member.enterOrder("11=" + index));
+        IntStream.range(0, 20).forEach(index -> member.send("35=F|11=cancel-" + index + "|41=" + index));
 
-        IntStream.range(0, 20).forEach(index -> member.expectMessage("150=0|11=" + index + "|34=" + (index + 2)));
+        IntStream.range(0, 20).forEach(index -> member.expectMessage("150=4|41=" + index + "|34=" + (index + 22)));
     }
 
     @Test

@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
 /** Two partitions, two order gateways and one FIX shard on a simulated network, each node on its own host. */
 final class TestExchange implements AutoCloseable {
     private static final int TRADING_DAY = 2027_01_08;
-    private static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
+    static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
     private static final int TEN_DOLLARS = Prices.parse("10");
 
     private final Simulation simulation;
@@ -54,21 +54,32 @@ final class TestExchange implements AutoCloseable {
     }
 
     TestExchange(long seed, int maxClOrdIdCount) {
-        this(seed, maxClOrdIdCount, LOG_SIZES);
+        this(seed, maxClOrdIdCount, LOG_SIZES, Map.of());
     }
 
-    TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes) {
+    /** {@code changedSettings} has keys and values of the cluster file. */
+    TestExchange(LogSizes fixLogSizes, Map<String, String> changedSettings) {
+        this(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT, fixLogSizes, changedSettings);
+    }
+
+    private TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes, Map<String, String> changedSettings) {
         this.fixLogSizes = fixLogSizes;
         this.simulation = new Simulation(seed);
         this.maxClOrdIdCount = maxClOrdIdCount;
         List<String> hosts =
                 IntStream.range(0, 11).mapToObj(index -> "host-" + index).toList();
         ClusterSettings settings = SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0");
+        for (Map.Entry<String, String> setting : changedSettings.entrySet()) {
+            settings = SettingsTable.replaceValue(settings, setting.getKey(), setting.getValue());
+        }
         config = new ClusterConfig(
                 TRADING_DAY,
                 SettingsTable.replaceValue(settings, "snapshot_interval_bytes", "50000"),
                 NodePlanner.planNodes(new NodeCounts(2, 2, 0, List.of(), 1), hosts, 9000),
-                List.of(new Listing("ACME", TEN_DOLLARS, 1, 0), new Listing("ZETA", TEN_DOLLARS, 1, 1)),
+                List.of(
+                        new Listing("ACME", TEN_DOLLARS, 1, 0),
+                        new Listing("ZETA", TEN_DOLLARS, 1, 1),
+                        new Listing("ZETA.B", TEN_DOLLARS, 1, 1)),
                 Accounts.generate(2, simulation.getRandom()),
                 "secret");
         config.nodes().forEach(this::startNode);

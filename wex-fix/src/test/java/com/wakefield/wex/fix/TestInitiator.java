@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Queue;
 import java.util.regex.Matcher;
@@ -34,6 +35,7 @@ class TestInitiator {
     private final Credentials credentials;
     private final Queue<Map<Integer, String>> unreadMessages = new ArrayDeque<>();
     private @Nullable ByteConnection connection;
+    private boolean skipsHeartbeats;
 
     TestInitiator(TestExchange exchange, Credentials credentials) {
         this.exchange = exchange;
@@ -63,9 +65,16 @@ class TestInitiator {
         fields.putAll(FixText.parseFields(text));
         fields.computeIfAbsent(FIX44Tags.MsgSeqNum, tag -> Long.toString(nextSeqNum++));
         StringBuilder body = new StringBuilder();
-        fields.forEach(
-                (tag, value) -> body.append(tag).append('=').append(value).append('|'));
+        fields.entrySet().stream()
+                .sorted(Comparator.comparing(field -> !FixText.isHeaderTag(field.getKey())))
+                .forEach(field -> body.append(field).append('|'));
         sendBytes(FixText.frameBody(body.toString()));
+    }
+
+    /** Sends a valid header, and after it {@code fields} as they are: in their order, and with any repeats. */
+    void sendVerbatim(String msgType, String fields) {
+        sendBytes(FixText.frameBody("35=" + msgType + "|49=" + credentials.username() + "|56=WEX|34=" + nextSeqNum++
+                + "|52=" + formatNow() + "|" + fields + "|"));
     }
 
     void resend(long seqNum, String text) {
@@ -104,6 +113,20 @@ class TestInitiator {
         exchange.waitUntil(getConnection()::isClosed);
     }
 
+    void expectDisconnectWithoutMessage() {
+        exchange.runForMs(100);
+        assertThat(getConnection().isClosed()).isTrue();
+        assertThat(unreadMessages).isEmpty();
+    }
+
+    /** Reconnects, and logs on with ResetSeqNumFlag. */
+    void logOnWithReset() {
+        reconnect();
+        nextSeqNum = 1;
+        sendLogon("141=Y");
+        expectMessage("35=A|34=1|141=Y");
+    }
+
     void expectSilence() {
         exchange.runForMs(100);
         assertThat(unreadMessages).isEmpty();
@@ -116,10 +139,16 @@ class TestInitiator {
     }
 
     void onMessage(Map<Integer, String> message) {
-        unreadMessages.add(message);
+        if (!skipsHeartbeats || !message.get(FIX44Tags.MsgType).equals("0")) {
+            unreadMessages.add(message);
+        }
     }
 
-    private String formatNow() {
+    void skipHeartbeats() {
+        skipsHeartbeats = true;
+    }
+
+    String formatNow() {
         return TIMESTAMP.format(
                 Instant.EPOCH.plusNanos(process.getLoop().getClock().getWallClockNs()));
     }

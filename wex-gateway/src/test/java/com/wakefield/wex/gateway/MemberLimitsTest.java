@@ -38,6 +38,7 @@ class MemberLimitsTest {
                     ClusterSettings.DEFAULTS.maxOpenOrders(),
                     ClusterSettings.DEFAULTS.maxSweepOrders(),
                     0,
+                    0,
                     false,
                     ClusterSettings.DEFAULTS.feedIntervalMs(),
                     ClusterSettings.DEFAULTS.timeZone()),

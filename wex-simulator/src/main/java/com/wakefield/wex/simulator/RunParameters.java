@@ -37,6 +37,7 @@ record RunParameters(
                         Choices.pick(random, List.of(100, 100_000, 100_000)),
                         ClusterSettings.DEFAULTS.maxSweepOrders(),
                         0,
+                        0,
                         false,
                         ClusterSettings.DEFAULTS.feedIntervalMs(),
                         ClusterSettings.DEFAULTS.timeZone()),

@@ -47,6 +47,7 @@ abstract class ScriptedScenario {
                 ClusterSettings.DEFAULTS.maxOpenOrders(),
                 ClusterSettings.DEFAULTS.maxSweepOrders(),
                 0,
+                0,
                 false,
                 ClusterSettings.DEFAULTS.feedIntervalMs(),
                 ClusterSettings.DEFAULTS.timeZone());

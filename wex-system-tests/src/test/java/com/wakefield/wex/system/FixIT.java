@@ -13,7 +13,6 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.TextFiles;
-import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.testsupport.TestCertificate;
 import com.wakefield.wex.transport.Endpoint;
@@ -46,6 +45,7 @@ import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
 import quickfix.field.ExecID;
 import quickfix.field.ExecType;
+import quickfix.field.PossResend;
 import quickfix.field.SecondaryExecID;
 import quickfix.field.Side;
 import quickfix.field.Text;
@@ -53,6 +53,8 @@ import quickfix.field.Text;
 // QuickFIX/J keeps its sessions in a static table, by CompID.
 @Execution(ExecutionMode.SAME_THREAD)
 class FixIT extends SystemTestBase {
+    private static final String BUSY = "busy";
+    private static final String REPEATED_FILL = "F with PossResend";
     private static final String START_COMMAND =
             "cluster start --dir D --partitions 1 --gateways 1 --publishers 0 --relays 0 --sessions 2";
 
@@ -64,8 +66,7 @@ class FixIT extends SystemTestBase {
         try (QuickFixMember buyer = logOn("fix-1");
                 QuickFixMember seller = logOn("fix-2", "DataDictionary=FIX44.xml", "ValidateUserDefinedFields=N");
                 QuickFixMember dropCopy = logOn("fix-drop-copy-1")) {
-            seller.sendOrder("offer", Side.SELL, 10_000_000);
-            WexProcess.waitUntil("the offer", () -> countReports(seller, ExecType.NEW) == 1);
+            seller.sendOrderUntilNotBusy("offer", Side.SELL, 10_000_000);
             AtomicInteger sentCount = new AtomicInteger();
             Future<?> sending = executor.scheduleWithFixedDelay(
                     () -> buyer.sendOrder("bid-" + sentCount.incrementAndGet(), Side.BUY, 1), 0, 5, MILLISECONDS);
@@ -96,10 +97,17 @@ class FixIT extends SystemTestBase {
         List<JsonNode> gateways = findNodes(hasField("kind", "fix-gateway"));
         assertThat(gateways).hasSize(3);
 
+        List<String> repeatedFills = new ArrayList<>();
         for (JsonNode gateway : gateways) {
-            assertThat(crossOrdersWithPhiladelphia(
-                            Endpoint.parse(gateway.at("/endpoints/fix").asText())))
-                    .containsExactly("A", "0", "0", "F", "F", "5");
+            List<String> types = crossOrdersWithPhiladelphia(
+                    Endpoint.parse(gateway.at("/endpoints/fix").asText()));
+
+            // Each Logon resets the sequence numbers, and no TestRequest has confirmed the earlier fills.
+            assertThat(types.stream().filter(type -> !type.equals(BUSY)))
+                    .containsExactlyElementsOf(Stream.of(List.of("A"), repeatedFills, List.of("0", "0", "F", "F", "5"))
+                            .flatMap(List::stream)
+                            .toList());
+            repeatedFills.addAll(List.of(REPEATED_FILL, REPEATED_FILL));
         }
     }
 
@@ -127,7 +135,7 @@ class FixIT extends SystemTestBase {
     void shouldFollowAnOperatorThroughARollingRestartTheCloseAndTheNextDay() throws ConfigError {
         runWex(START_COMMAND + allocatePorts());
         try (QuickFixMember member = logOn("fix-1")) {
-            sendBidAndWait(member, "day order", ExecType.NEW);
+            String dayOrder = sendBidAndWait(member, "day order", ExecType.NEW);
             runWex("admin restart --kind fix-gateway --dir D");
             runWex("admin halt ACME --dir D");
             sendBidAndWait(member, "during the halt", ExecType.REJECTED);
@@ -136,7 +144,7 @@ class FixIT extends SystemTestBase {
             WexProcess.waitUntil("the expiry", () -> countReports(member, ExecType.EXPIRED) > 0);
 
             assertThat(member.listValues(ExecType.REJECTED, Text.FIELD)).containsExactly("halted");
-            assertThat(member.listValues(ExecType.EXPIRED, ClOrdID.FIELD)).containsExactly("day order");
+            assertThat(member.listValues(ExecType.EXPIRED, ClOrdID.FIELD)).containsExactly(dayOrder);
             assertThat(member.getRejectsAndResets()).isEmpty();
         }
 
@@ -149,14 +157,11 @@ class FixIT extends SystemTestBase {
         }
     }
 
-    private static void sendBidAndWait(QuickFixMember member, String clOrdId, char expectedExecType) {
-        member.sendOrder(clOrdId, Side.BUY, 1);
-        WexProcess.waitUntil(
-                "the answer to " + clOrdId,
-                () -> Stream.of(ExecType.NEW, ExecType.REJECTED)
-                        .anyMatch(execType ->
-                                member.listValues(execType, ClOrdID.FIELD).contains(clOrdId)));
+    /** Returns the order's ClOrdID. */
+    private static String sendBidAndWait(QuickFixMember member, String clOrdIdPrefix, char expectedExecType) {
+        String clOrdId = member.sendOrderUntilNotBusy(clOrdIdPrefix, Side.BUY, 1);
         assertThat(member.listValues(expectedExecType, ClOrdID.FIELD)).containsExactly(clOrdId);
+        return clOrdId;
     }
 
     private static void verifyFills(
@@ -171,7 +176,7 @@ class FixIT extends SystemTestBase {
         }
         assertThat(buyer.listValues(ExecType.REJECTED, WexTags.REASON_CODE))
                 .hasSize(sentCount - fillCount)
-                .allMatch(Short.toString(FixReason.BUSY.getCode())::equals);
+                .allMatch(QuickFixMember.BUSY_CODE::equals);
         assertThat(buyer.listValues(ExecType.TRADE, ClOrdID.FIELD))
                 .doesNotHaveDuplicates()
                 .isEqualTo(buyer.listValues(ExecType.NEW, ClOrdID.FIELD));
@@ -182,7 +187,7 @@ class FixIT extends SystemTestBase {
                 .isEqualTo(buyer.listValues(ExecType.TRADE, ExecID.FIELD));
     }
 
-    /** Returns the ExecType, or else the MsgType, of each message received. */
+    /** Returns {@link #describeMessage} of each message received. */
     private List<String> crossOrdersWithPhiladelphia(Endpoint endpoint) throws IOException {
         List<String> types = new ArrayList<>();
         FIXConfig config = FIXConfig.newBuilder()
@@ -192,12 +197,7 @@ class FixIT extends SystemTestBase {
                 .build();
         try (SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()))) {
             FIXConnection connection = new FIXConnection(
-                    channel,
-                    config,
-                    received -> types.add(
-                            Objects.requireNonNullElse(received.valueOf(ExecType.FIELD), received.getMsgType())
-                                    .toString()),
-                    System.currentTimeMillis());
+                    channel, config, received -> types.add(describeMessage(received)), System.currentTimeMillis());
             String order = "|55=ACME|38=100|40=2|44=10|11=" + endpoint.port();
             send(
                     connection,
@@ -205,13 +205,32 @@ class FixIT extends SystemTestBase {
                     "98=0|108=30|141=Y|554="
                             + findAccount("fix-1").credentials().password());
             WexProcess.waitUntil("the Logon", () -> connection.receive() < 0 || !types.isEmpty());
-            send(connection, 'D', "54=1" + order + "-bid");
-            send(connection, 'D', "54=2" + order + "-offer");
-            WexProcess.waitUntil("the fills", () -> connection.receive() < 0 || types.size() >= 5);
+            for (int side = 1; side <= 2; side++) {
+                for (int attempt = 0; Collections.frequency(types, "0") < side; attempt++) {
+                    int answerCount = countAnswers(types);
+                    send(connection, 'D', "54=" + side + order + "-" + side + "-" + attempt);
+                    WexProcess.waitUntil(
+                            "the answer", () -> connection.receive() >= 0 && countAnswers(types) > answerCount);
+                }
+            }
+            WexProcess.waitUntil("the fills", () -> Collections.frequency(types, "F") == 2 || connection.receive() < 0);
             connection.sendLogout();
             WexProcess.waitUntil("the end of the stream", () -> connection.receive() < 0);
         }
         return types;
+    }
+
+    private static String describeMessage(FIXMessage message) {
+        if (QuickFixMember.BUSY_CODE.equals(String.valueOf(message.valueOf(WexTags.REASON_CODE)))) {
+            return BUSY;
+        }
+        String type = Objects.requireNonNullElse(message.valueOf(ExecType.FIELD), message.getMsgType())
+                .toString();
+        return message.valueOf(PossResend.FIELD) == null ? type : type + " with PossResend";
+    }
+
+    private static int countAnswers(List<String> types) {
+        return Collections.frequency(types, "0") + Collections.frequency(types, BUSY);
     }
 
     private static void send(FIXConnection connection, char msgType, String fields) throws IOException {

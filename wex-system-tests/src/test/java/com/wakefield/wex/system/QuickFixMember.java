@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.transport.Endpoint;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
@@ -33,6 +36,9 @@ import quickfix.fix44.NewOrderSingle;
 
 /** An unmodified QuickFIX/J initiator with the sample configuration of the documentation. */
 final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
+    static final String BUSY_CODE = Short.toString(FixReason.BUSY.getCode());
+
+    private static final int MAX_ATTEMPT_COUNT = 50;
     private static final Path SAMPLE_DIRECTORY = Path.of("../docs/fix");
 
     private final List<Message> reports = new CopyOnWriteArrayList<>();
@@ -77,6 +83,24 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
         session.send(order);
     }
 
+    /**
+     * Sends an order until its answer is not busy, as it may be on a loaded machine. Each attempt adds a number to
+     * {@code clOrdIdPrefix}, and the busy replies are discarded. Returns the last ClOrdID.
+     */
+    String sendOrderUntilNotBusy(String clOrdIdPrefix, char side, int quantity) {
+        for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+            String clOrdId = clOrdIdPrefix + "/" + attempt;
+            Predicate<Message> isAnswer = report -> hasValue(report, ClOrdID.FIELD, clOrdId);
+            sendOrder(clOrdId, side, quantity);
+            WexProcess.waitUntil(
+                    "the answer to " + clOrdId, () -> reports.stream().anyMatch(isAnswer));
+            if (!reports.removeIf(isAnswer.and(report -> hasValue(report, WexTags.REASON_CODE, BUSY_CODE)))) {
+                return clOrdId;
+            }
+        }
+        throw new AssertionError(clOrdIdPrefix + " got busy " + MAX_ATTEMPT_COUNT + " times");
+    }
+
     /** Returns field {@code tag} of each execution report of {@code execType}, in the order of delivery. */
     List<String> listValues(char execType, int tag) {
         return reports.stream()
@@ -112,5 +136,9 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     @Override
     public void close() {
         initiator.stop();
+    }
+
+    private static boolean hasValue(Message message, int tag, String value) {
+        return message.getOptionalString(tag).filter(value::equals).isPresent();
     }
 }

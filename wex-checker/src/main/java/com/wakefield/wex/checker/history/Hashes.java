@@ -2,6 +2,7 @@ package com.wakefield.wex.checker.history;
 
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.nio.ByteOrder;
 
@@ -45,7 +46,10 @@ public final class Hashes {
         hash = combine(combine(combine(hash, event.sideRaw()), event.reasonRaw()), event.liquidityRaw());
         hash = combine(combine(hash, event.exchangeOrderId()), event.matchId());
         hash = combine(combine(hash, event.symbol()), event.symbolSequence());
-        return combine(combine(combine(hash, event.quantity()), event.leavesQuantity()), event.price());
+        // FIX amends the quantity of a replace that leaves nothing open to what has filled.
+        boolean isClosingReplace = event.reportType() == ReportType.REPLACED && event.leavesQuantity() == 0;
+        hash = combine(hash, isClosingReplace ? 0 : event.quantity());
+        return combine(combine(hash, event.leavesQuantity()), event.price());
     }
 
     public static long hashReport(ReportDecoder report) {

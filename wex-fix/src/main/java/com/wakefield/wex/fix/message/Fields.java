@@ -1,144 +1,126 @@
 package com.wakefield.wex.fix.message;
 
-import static com.wakefield.wex.fix.message.MessageWriter.TIMESTAMP_SECONDS_LENGTH;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXTimestamp;
-import com.paritytrading.philadelphia.FIXValue;
-import com.paritytrading.philadelphia.FIXValueFormatException;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import org.agrona.collections.IntArrayList;
+import com.wakefield.wex.fix.dictionary.FieldType;
+import com.wakefield.wex.fix.dictionary.FixDictionary;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 
 /**
- * A reusable view of a received message. Each getter throws an {@link InvalidFieldException} if its field is missing,
- * empty, repeated or malformed. Fields that nobody reads are not checked.
+ * A reusable view of the fields of a received message, from MsgType to just before CheckSum. Each getter throws an
+ * {@link InvalidFieldException} if its field is missing, empty, repeated or malformed.
  */
 public final class Fields {
     /** The result of {@link #getDecimal} for a well-formed number that is negative, too large or too precise. */
-    public static final int OUT_OF_RANGE = -1;
+    public static final int OUT_OF_RANGE = FieldValue.OUT_OF_RANGE;
 
-    private static final int TAG_LIMIT = WexTags.MAX_TAG + 1;
-    private static final int MAX_DIGIT_COUNT = 18;
+    /** The {@link #getMsgType} of a message whose MsgType has several characters. */
+    public static final char MULTI_CHARACTER_MSG_TYPE = 0;
+
+    private static final FixDictionary DICTIONARY = FixDictionary.INSTANCE;
+    private static final int MAX_TAG_DIGITS = 9;
     private static final short ABSENT = 0;
     private static final short REPEATED = -1;
 
+    private final byte[] bytes;
     // A field's index plus one. Searching the message for each tag would cost more than parsing it.
-    private final short[] ordinalsByTag = new short[TAG_LIMIT];
-    private final IntArrayList indexedTags = new IntArrayList();
-    private final FIXValue lastTimestampText = new FIXValue(TIMESTAMP_SECONDS_LENGTH + 1);
-    private final FIXTimestamp timestamp = new FIXTimestamp();
-    private long lastEpochSecond;
-    private FIXMessage message = new FIXMessage(0, 0);
+    private final short[] ordinalsByTag = new short[DICTIONARY.getTagLimit()];
+    private FieldValue[] values = {};
+    private int count;
+    private int malformedDataTag;
 
-    public Fields wrap(FIXMessage newMessage) {
-        while (!indexedTags.isEmpty()) {
-            ordinalsByTag[indexedTags.popInt()] = ABSENT;
+    Fields(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /**
+     * Splits the bytes from {@code start} to just before {@code end}, the last of which is SOH. Returns false if they
+     * are garbled.
+     */
+    boolean parse(int start, int end) {
+        clear();
+        int offset = start;
+        while (offset < end && offset >= 0) {
+            offset = parseField(offset, end);
         }
-        message = newMessage;
-        for (int index = 0; index < message.getFieldCount(); index++) {
-            int tag = message.tagAt(index);
-            if (tag > 0 && tag < TAG_LIMIT) {
-                ordinalsByTag[tag] = ordinalsByTag[tag] == ABSENT ? (short) (index + 1) : REPEATED;
-                indexedTags.pushInt(tag);
-            }
-        }
-        return this;
+        // The bytes after a data field with a wrong length need not be fields, and such a message gets a Reject.
+        return (offset == end || malformedDataTag != 0) && count > 0 && values[0].getTag() == FIX44Tags.MsgType;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    FieldValue getValueAt(int index) {
+        return values[index];
+    }
+
+    /** Returns the tag of the first data field that disagrees with its length field, or 0. */
+    int getMalformedDataTag() {
+        return malformedDataTag;
     }
 
     public boolean hasField(int tag) {
         return ordinalsByTag[tag] != ABSENT;
     }
 
-    public FIXValue getValue(int tag) {
+    public FieldValue getValue(int tag) {
         int ordinal = ordinalsByTag[tag];
         if (ordinal == ABSENT) {
-            throw new InvalidFieldException(tag, SessionRejectReasonValues.RequiredTagMissing, "is missing");
+            throw InvalidFieldException.forMissingTag(tag);
         }
         if (ordinal == REPEATED) {
             throw new InvalidFieldException(
                     tag, SessionRejectReasonValues.TagAppearsMoreThanOnce, "appears more than once");
         }
-        FIXValue value = message.valueAt(ordinal - 1);
+        FieldValue value = values[ordinal - 1];
         if (value.isEmpty()) {
-            throw new InvalidFieldException(tag, SessionRejectReasonValues.TagSpecifiedWithoutAValue, "has no value");
+            throw InvalidFieldException.forEmptyValue(tag);
         }
         return value;
     }
 
-    /** Returns the text of the first field if that is a MsgType, which it is in every message that is not garbled. */
-    public CharSequence getMsgType() {
-        return message.getFieldCount() > 0 && message.tagAt(0) == FIX44Tags.MsgType ? message.valueAt(0) : "";
+    /** Returns a text that a reply can repeat from a NUL-padded field of {@code maxLength} bytes. */
+    FieldValue getIdentifier(int tag, int maxLength) {
+        FieldValue value = getValue(tag);
+        if (value.length() > maxLength || value.containsNul()) {
+            throw InvalidFieldException.forValue(tag, "at most " + maxLength + " bytes long, without NUL");
+        }
+        return value;
+    }
+
+    /** Returns the MsgType, or {@link #MULTI_CHARACTER_MSG_TYPE}. */
+    public char getMsgType() {
+        return values[0].length() == 1 ? values[0].charAt(0) : MULTI_CHARACTER_MSG_TYPE;
+    }
+
+    public CharSequence getMsgTypeText() {
+        return values[0];
     }
 
     public char getChar(int tag) {
-        FIXValue value = getValue(tag);
-        if (value.length() != 1) {
-            throw createFormatException(tag, "one character");
-        }
-        return value.charAt(0);
+        return getValue(tag, FieldType.CHARACTER).charAt(0);
     }
 
     /** Returns whether the optional Boolean field {@code tag} is Y. */
     public boolean isSet(int tag) {
-        char flag = hasField(tag) ? getChar(tag) : 'N';
-        if (flag != 'Y' && flag != 'N') {
-            throw createFormatException(tag, "Y or N");
-        }
-        return flag == 'Y';
+        return hasField(tag) && getValue(tag, FieldType.BOOLEAN).charAt(0) == 'Y';
     }
 
-    /** Returns an integer from {@code min} to {@code max}. */
+    /** Returns an integer from {@code min} to {@code max}, and below {@code Long.MAX_VALUE}. */
     public long getInteger(int tag, long min, long max) {
-        FIXValue value = getValue(tag);
-        try {
-            long number = value.asInt();
-            if (value.length() <= MAX_DIGIT_COUNT && number >= min && number <= max) {
-                return number;
-            }
-        } catch (FIXValueFormatException e) {
-            throw createFormatException(tag, "an integer");
+        long number = checkConversion(tag, getValue(tag).parseInteger(), FieldType.INTEGER);
+        if (number < min || number > max || number == Long.MAX_VALUE) {
+            throw InvalidFieldException.forValue(
+                    tag, max == Long.MAX_VALUE && number < min ? "at least " + min : "from " + min + " to " + max);
         }
-        throw createValueException(tag, max == Long.MAX_VALUE ? "at least " + min : "from " + min + " to " + max);
+        return number;
     }
 
-    /**
-     * Returns a decimal number times 10 to the power of {@code scale}, or {@link #OUT_OF_RANGE}. Philadelphia's own
-     * conversion goes through a double, which would silently round a price.
-     */
+    /** Returns a decimal number times 10 to the power of {@code scale}, or {@link #OUT_OF_RANGE}. */
     public int getDecimal(int tag, int scale) {
-        FIXValue value = getValue(tag);
-        boolean isNegative = value.charAt(0) == '-';
-        boolean isExact = true;
-        boolean hasDigit = false;
-        boolean hasPoint = false;
-        int missingDecimals = scale;
-        long units = 0;
-        for (int index = isNegative ? 1 : 0; index < value.length(); index++) {
-            char character = value.charAt(index);
-            if (character == '.' && !hasPoint) {
-                hasPoint = true;
-                continue;
-            }
-            if (character < '0' || character > '9') {
-                throw createFormatException(tag, "a decimal number");
-            }
-            hasDigit = true;
-            if (hasPoint && missingDecimals == 0) {
-                isExact &= character == '0';
-            } else {
-                units = Math.min(10 * units + character - '0', Integer.MAX_VALUE + 1L);
-                missingDecimals -= hasPoint ? 1 : 0;
-            }
-        }
-        if (!hasDigit) {
-            throw createFormatException(tag, "a decimal number");
-        }
-        for (; missingDecimals > 0; missingDecimals--) {
-            units *= 10;
-        }
-        return isNegative || !isExact || units > Integer.MAX_VALUE ? OUT_OF_RANGE : (int) units;
+        return (int) checkConversion(tag, getValue(tag).parseDecimal(scale), FieldType.DECIMAL);
     }
 
     /** Returns a price in units of $0.0001, or {@link #OUT_OF_RANGE}. */
@@ -146,38 +128,94 @@ public final class Fields {
         return getDecimal(tag, RequestParser.PRICE_SCALE);
     }
 
-    /** Returns a UTC timestamp as seconds since 1970, whatever the precision of its fraction. */
+    /** Returns a UTC timestamp as milliseconds since 1970, whatever the precision of its fraction. */
+    public long getEpochMilli(int tag) {
+        return checkConversion(tag, getValue(tag).parseEpochMilli(), FieldType.TIMESTAMP);
+    }
+
+    /** Returns a UTC timestamp as whole seconds since 1970. */
     public long getEpochSecond(int tag) {
-        FIXValue value = getValue(tag);
-        if (!startsWithLastTimestamp(value)) {
-            try {
-                lastTimestampText.setString(value.subSequence(0, Math.min(value.length(), TIMESTAMP_SECONDS_LENGTH)));
-                lastTimestampText.asTimestamp(timestamp);
-                lastEpochSecond = MILLISECONDS.toSeconds(timestamp.getEpochMilli());
-            } catch (FIXValueFormatException e) {
-                lastTimestampText.reset();
-                throw createFormatException(tag, "a UTC timestamp");
+        return Math.floorDiv(getEpochMilli(tag), 1_000);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.stream(values, 0, count)
+                .map(value -> value.getTag() + "=" + value + "|")
+                .collect(Collectors.joining());
+    }
+
+    private FieldValue getValue(int tag, FieldType type) {
+        FieldValue value = getValue(tag);
+        if (!value.hasSyntax(type)) {
+            throw InvalidFieldException.forSyntax(tag, type);
+        }
+        return value;
+    }
+
+    private static long checkConversion(int tag, long result, FieldType type) {
+        if (result == FieldValue.MALFORMED) {
+            throw InvalidFieldException.forSyntax(tag, type);
+        }
+        return result;
+    }
+
+    private void clear() {
+        for (int index = 0; index < count; index++) {
+            if (isIndexed(values[index].getTag())) {
+                ordinalsByTag[values[index].getTag()] = ABSENT;
             }
         }
-        return lastEpochSecond;
+        count = 0;
+        malformedDataTag = 0;
     }
 
-    /** Returns the exception for a well-formed value that is not the {@code expected} one. */
-    public static InvalidFieldException createValueException(int tag, String expected) {
-        return new InvalidFieldException(tag, SessionRejectReasonValues.ValueIsIncorrect, "must be " + expected);
-    }
-
-    private boolean startsWithLastTimestamp(FIXValue value) {
-        int maxLength = Math.min(value.length(), lastTimestampText.length());
-        int length = 0;
-        while (length < maxLength && value.byteAt(length) == lastTimestampText.byteAt(length)) {
-            length++;
+    /** Returns the offset of the next field, or -1 if no tag starts at {@code start}. */
+    private int parseField(int start, int end) {
+        int digitsStart = bytes[start] == '-' ? start + 1 : start;
+        int offset = digitsStart;
+        int tag = 0;
+        for (; bytes[offset] >= '0' && bytes[offset] <= '9'; offset++) {
+            tag = 10 * tag + bytes[offset] - '0';
         }
-        return length == TIMESTAMP_SECONDS_LENGTH;
+        if (bytes[offset] != '=' || offset == digitsStart || offset - digitsStart > MAX_TAG_DIGITS) {
+            return -1;
+        }
+        tag = digitsStart == start ? tag : -tag;
+        int valueStart = offset + 1;
+        int valueEnd = DICTIONARY.findLengthTag(tag) == 0 ? valueStart : findDataEnd(tag, valueStart, end);
+        while (bytes[valueEnd] != MessageWriter.SOH) {
+            valueEnd++;
+        }
+        addField(tag, valueStart, valueEnd - valueStart);
+        return valueEnd + 1;
     }
 
-    private static InvalidFieldException createFormatException(int tag, String expected) {
-        return new InvalidFieldException(
-                tag, SessionRejectReasonValues.IncorrectDataFormatForValue, "must be " + expected);
+    /** A data field may contain SOH. Returns {@code valueStart} if the previous field does not give its length. */
+    private int findDataEnd(int tag, int valueStart, int end) {
+        if (count > 0 && values[count - 1].getTag() == DICTIONARY.findLengthTag(tag)) {
+            long length = values[count - 1].parseInteger();
+            if (length >= 0 && length < end - valueStart && bytes[valueStart + (int) length] == MessageWriter.SOH) {
+                return valueStart + (int) length;
+            }
+        }
+        malformedDataTag = malformedDataTag == 0 ? tag : malformedDataTag;
+        return valueStart;
+    }
+
+    private void addField(int tag, int offset, int length) {
+        if (count == values.length) {
+            FieldValue[] previous = values;
+            values = new FieldValue[2 * count + 1];
+            Arrays.setAll(values, index -> index < previous.length ? previous[index] : new FieldValue(bytes));
+        }
+        values[count++].wrap(tag, offset, length);
+        if (isIndexed(tag)) {
+            ordinalsByTag[tag] = ordinalsByTag[tag] == ABSENT ? (short) count : REPEATED;
+        }
+    }
+
+    private boolean isIndexed(int tag) {
+        return tag >= 0 && tag < ordinalsByTag.length;
     }
 }

@@ -10,7 +10,7 @@ public enum FixReason {
     NOT_OPEN(103, "the order is not open"),
     CL_ORD_ID_LIMIT(104, "the session has reached its daily limit of ClOrdIDs; only cancels are accepted"),
     UNCHANGEABLE_FIELD(105, "a replace can change only OrderQty and Price"),
-    UNSUPPORTED_INSTRUCTION(106, "MinQty, MaxFloor and any ExecInst other than 6 are not supported");
+    UNSUPPORTED_INSTRUCTION(106, "unsupported field or value");
 
     private static final FixReason[] REASONS = values();
 

@@ -40,36 +40,39 @@ public final class MessageFormatter {
     }
 
     /** Formats a FixOrderMessage or FixSessionMessage frame. */
-    public ByteBuffer format(Target target, long msgSeqNum, Frame stored, long origSendingTimeNs) {
+    public ByteBuffer format(Target target, long msgSeqNum, Frame stored, long origSendingTimeNs, boolean possResend) {
         if (stored.getType() == FixOrderMessageDecoder.TEMPLATE_ID) {
             char msgType = (char) stored.decode(orderMessage).msgType();
-            startMessage(msgType, target, msgSeqNum, origSendingTimeNs);
+            startMessage(msgType, target, msgSeqNum, origSendingTimeNs, possResend);
             orderFormatter.addBody(orderMessage);
             if (target.isDropCopy()) {
                 writer.addBoolean(FIX44Tags.CopyMsgIndicator, true);
             }
         } else {
             char msgType = (char) stored.decode(sessionMessage).msgType();
-            startMessage(msgType, target, msgSeqNum, origSendingTimeNs);
+            startMessage(msgType, target, msgSeqNum, origSendingTimeNs, possResend);
             addSessionBody();
         }
         return writer.finishMessage();
     }
 
     public ByteBuffer formatGapFill(Target target, long msgSeqNum, long newSeqNum) {
-        startMessage(FIX44MsgTypes.SequenceReset, target, msgSeqNum, clock.getWallClockNs());
+        startMessage(FIX44MsgTypes.SequenceReset, target, msgSeqNum, clock.getWallClockNs(), false);
         writer.addBoolean(FIX44Tags.GapFillFlag, true);
         writer.addInteger(FIX44Tags.NewSeqNo, newSeqNum);
         return writer.finishMessage();
     }
 
-    private void startMessage(char msgType, Target target, long msgSeqNum, long origSendingTimeNs) {
+    private void startMessage(char msgType, Target target, long msgSeqNum, long origSendingTimeNs, boolean possResend) {
         long nowNs = clock.getWallClockNs();
         writer.startMessage(msgType, MessageWriter.EXCHANGE_COMP_ID, target.compId(), msgSeqNum, nowNs);
         if (origSendingTimeNs != NOT_RESENT) {
             writer.addBoolean(FIX44Tags.PossDupFlag, true);
             // The original time is from another machine's clock after a failover, and must not be the later one.
             writer.addTimestamp(FIX44Tags.OrigSendingTime, Math.min(origSendingTimeNs, nowNs));
+        }
+        if (possResend) {
+            writer.addBoolean(FIX44Tags.PossResend, true);
         }
     }
 

@@ -1,64 +1,66 @@
 package com.wakefield.wex.fix.message;
 
-import com.paritytrading.philadelphia.FIXConfig;
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXMessageParser;
 import com.wakefield.wex.protocol.ProtocolException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
 
 /**
- * Splits a byte stream into FIX 4.4 messages and has Philadelphia parse each. Its parser accepts any BeginString and
- * trusts BodyLength, even a negative one, so those two fields are checked here. Garbled messages are skipped, as the
- * session protocol requires.
+ * Splits a byte stream into FIX 4.4 messages, without allocating. Garbled messages are skipped, as the session protocol
+ * requires.
  */
 public final class MessageReader {
     public static final int MAX_BODY_LENGTH = 4_000;
 
-    private static final int MAX_FIELD_COUNT = 128;
-    private static final int MAX_VALUE_LENGTH = 1_023;
     private static final int MAX_BODY_LENGTH_DIGITS = 9;
     private static final int VERSIONLESS_PREFIX_LENGTH = "8=FIX".length();
     private static final int BEGIN_STRING_LENGTH = "8=FIX.4.4".length();
+    private static final int MAX_PREFIX_LENGTH = MessageWriter.PREFIX.length + MAX_BODY_LENGTH_DIGITS + 1;
+
+    /** The end of a message, where # stands for a digit. */
+    private static final String TRAILER_PATTERN = "\00110=###\001";
+
     private static final int INCOMPLETE = -1;
     private static final int GARBLED = -2;
 
-    private final FIXMessageParser parser;
+    private final byte[] bytes = new byte[MAX_PREFIX_LENGTH + MAX_BODY_LENGTH + MessageWriter.TRAILER_LENGTH];
+    private final Fields fields = new Fields(bytes);
+    // Of the message that findMessageEnd has found.
+    private int bodyLength;
+    private int statedChecksum;
 
-    /** The message that {@code listener} gets is valid only during the call. */
-    public MessageReader(Consumer<FIXMessage> listener) {
-        FIXConfig config = FIXConfig.newBuilder()
-                .setMaxFieldCount(MAX_FIELD_COUNT)
-                .setFieldCapacity(MAX_VALUE_LENGTH + 1)
-                .build();
-        parser = new FIXMessageParser(config, listener::accept);
+    /** Receives the messages of a stream. */
+    public interface Listener {
+        /** {@code fields} is valid only during the call. */
+        void onMessage(Fields fields);
+
+        /** Bytes that are no intact message are about to be skipped. */
+        default void onGarbledInput() {}
     }
 
     /**
-     * Consumes the complete messages of {@code input}.
+     * Consumes the complete messages of {@code input}. No state remains, so streams can share a reader.
      *
-     * @throws ProtocolException if a message is of another FIX version or exceeds a size limit
+     * @throws ProtocolException if a message is of another FIX version or is too long
      */
-    public void read(ByteBuffer input) {
-        int limit = input.limit();
+    public void read(ByteBuffer input, Listener listener) {
         for (int end = findMessageEnd(input); end != INCOMPLETE; end = findMessageEnd(input)) {
-            int start = input.position();
-            boolean isIntact = end != GARBLED && parse(input.limit(end));
-            input.limit(limit).position(isIntact ? end : start + 1);
+            if (end == GARBLED) {
+                listener.onGarbledInput();
+                input.get();
+                continue;
+            }
+            int length = end - input.position();
+            int bodyEnd = length - MessageWriter.TRAILER_LENGTH;
+            input.get(bytes, 0, length);
+            if (MessageWriter.computeChecksum(bytes, 0, bodyEnd) == statedChecksum
+                    && fields.parse(bodyEnd - bodyLength, bodyEnd)) {
+                listener.onMessage(fields);
+            } else {
+                listener.onGarbledInput();
+            }
         }
     }
 
-    private boolean parse(ByteBuffer message) {
-        try {
-            return parser.parse(message);
-        } catch (IOException e) {
-            throw new ProtocolException("a message may have " + MAX_FIELD_COUNT + " fields of " + MAX_VALUE_LENGTH
-                    + " bytes: " + e.getMessage());
-        }
-    }
-
-    private static int findMessageEnd(ByteBuffer input) {
+    private int findMessageEnd(ByteBuffer input) {
         int offset = input.position();
         for (int index = 0; index < MessageWriter.PREFIX.length; index++, offset++) {
             if (offset == input.limit()) {
@@ -71,11 +73,11 @@ public final class MessageReader {
                 return GARBLED;
             }
         }
-        int bodyLength = 0;
+        bodyLength = 0;
         for (int digitCount = 0; offset < input.limit(); digitCount++) {
             byte character = input.get(offset++);
             if (character == MessageWriter.SOH) {
-                return findTrailerEnd(input, offset, bodyLength);
+                return findTrailerEnd(input, offset);
             }
             if (character < '0' || character > '9' || digitCount == MAX_BODY_LENGTH_DIGITS) {
                 return GARBLED;
@@ -85,11 +87,23 @@ public final class MessageReader {
         return INCOMPLETE;
     }
 
-    private static int findTrailerEnd(ByteBuffer input, int bodyOffset, int bodyLength) {
+    private int findTrailerEnd(ByteBuffer input, int bodyOffset) {
         if (bodyLength > MAX_BODY_LENGTH) {
             throw new ProtocolException("BodyLength (9) is " + bodyLength + ", expected at most " + MAX_BODY_LENGTH);
         }
         int end = bodyOffset + bodyLength + MessageWriter.TRAILER_LENGTH;
-        return end <= input.limit() ? end : INCOMPLETE;
+        if (end > input.limit()) {
+            return INCOMPLETE;
+        }
+        statedChecksum = 0;
+        for (int index = 0; index < TRAILER_PATTERN.length(); index++) {
+            byte character = input.get(end - TRAILER_PATTERN.length() + index);
+            char expected = TRAILER_PATTERN.charAt(index);
+            if (expected == '#' ? character < '0' || character > '9' : character != expected) {
+                return GARBLED;
+            }
+            statedChecksum = expected == '#' ? 10 * statedChecksum + character - '0' : statedChecksum;
+        }
+        return end;
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.paritytrading.philadelphia.FIXTimestamp;
 import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.protocol.Prices;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ public final class MessageWriter {
     private static final int CHECKSUM_MASK = 0xff;
 
     /** For each tag, its digits and the equals sign, with the first character in the lowest byte. */
-    private static final long[] PACKED_TAGS = IntStream.rangeClosed(0, WexTags.MAX_TAG)
+    private static final long[] PACKED_TAGS = IntStream.range(0, FixDictionary.INSTANCE.getTagLimit())
             .mapToLong(MessageWriter::packTag)
             .toArray();
 
@@ -67,12 +68,7 @@ public final class MessageWriter {
     }
 
     public MessageWriter addString(int tag, CharSequence value) {
-        startField(tag);
-        for (int index = 0; index < value.length(); index++) {
-            bytes[offset + index] = (byte) value.charAt(index);
-        }
-        offset += value.length();
-        return this;
+        return startField(tag).appendString(value);
     }
 
     /** Adds a UTC timestamp with milliseconds. {@code timeNs} counts from 1970. */
@@ -107,14 +103,19 @@ public final class MessageWriter {
         int bodyLength = offset - BODY_OFFSET;
         int start = buffer.putNaturalIntAsciiFromEnd(bodyLength, BODY_OFFSET - 1) - PREFIX.length;
         System.arraycopy(PREFIX, 0, bytes, start, PREFIX.length);
-        int checksum = 0;
-        for (int index = start; index < offset; index++) {
-            checksum += bytes[index];
-        }
+        int checksum = computeChecksum(bytes, start, offset);
         appendInteger(FIX44Tags.CheckSum)
-                .appendPaddedInteger('=', checksum & CHECKSUM_MASK, 1_000)
+                .appendPaddedInteger('=', checksum, 1_000)
                 .appendChar(SOH);
         return result.limit(offset).position(start);
+    }
+
+    static int computeChecksum(byte[] message, int start, int end) {
+        int sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += message[index];
+        }
+        return sum & CHECKSUM_MASK;
     }
 
     /** Adds the non-negative {@code numerator} divided by {@code powerOfTen}, with all of its decimals. */
@@ -141,6 +142,15 @@ public final class MessageWriter {
     /** Extends the value of the last field. */
     MessageWriter appendInteger(long value) {
         offset += buffer.putLongAscii(offset, value);
+        return this;
+    }
+
+    /** Extends the value of the last field. */
+    MessageWriter appendString(CharSequence text) {
+        for (int index = 0; index < text.length(); index++) {
+            bytes[offset + index] = (byte) text.charAt(index);
+        }
+        offset += text.length();
         return this;
     }
 

@@ -7,6 +7,8 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelResponse
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.dictionary.FieldDefinition;
+import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
@@ -18,6 +20,10 @@ import org.agrona.DirectBuffer;
 final class OrderMessageFormatter {
     private static final String NO_ORDER_ID = "NONE";
     private static final int AVERAGE_PRICE_UNITS_PER_DOLLAR = 1_000_000;
+
+    /** Format 2 stored no tag with this refusal, and a resend must repeat its text. */
+    private static final String V2_UNSUPPORTED_TEXT =
+            "MinQty, MaxFloor and any ExecInst other than 6 are not supported";
 
     private final MessageWriter writer;
 
@@ -51,10 +57,25 @@ final class OrderMessageFormatter {
         }
         writer.addTimestamp(FIX44Tags.TransactTime, stored.transactNs());
         if (stored.reason() != 0) {
-            writer.addString(FIX44Tags.Text, ReasonFields.getText(stored.reason()));
+            addReasonText(stored.reason(), (int) stored.matchId());
             writer.addInteger(WexTags.REASON_CODE, stored.reason());
         }
         addUnlessZero(WexTags.QUEUED_MICROS, stored.queuedUs());
+    }
+
+    private void addReasonText(short reason, int refusedTag) {
+        if (refusedTag == 0) {
+            boolean isV2Refusal = reason == FixReason.UNSUPPORTED_INSTRUCTION.getCode();
+            writer.addString(FIX44Tags.Text, isV2Refusal ? V2_UNSUPPORTED_TEXT : ReasonFields.getText(reason));
+            return;
+        }
+        writer.addString(FIX44Tags.Text, ReasonFields.getText(reason))
+                .appendString(": tag ")
+                .appendInteger(refusedTag);
+        FieldDefinition field = FixDictionary.INSTANCE.findField(refusedTag);
+        if (field != null) {
+            writer.appendString(" (").appendString(field.name()).appendChar(')');
+        }
     }
 
     private void addExecutionReport(FixOrderMessageDecoder stored, FixOrderDecoder order) {

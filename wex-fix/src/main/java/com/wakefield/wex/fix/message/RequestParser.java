@@ -1,7 +1,5 @@
 package com.wakefield.wex.fix.message;
 
-import com.paritytrading.philadelphia.FIXValue;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecInstValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
@@ -25,17 +23,29 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Turns a member's application message into a journal input. A value that the reply could not repeat in valid FIX
- * causes an {@link InvalidFieldException}. Any other unsupported value becomes the input's refusal reason.
+ * Turns a member's application message, which the {@link MessageValidator} has accepted, into a journal input. A value
+ * that the reply could not repeat in valid FIX causes an {@link InvalidFieldException}. Any other unsupported value
+ * becomes the input's refusal reason.
  */
 public final class RequestParser {
     static final int PRICE_SCALE = 4;
-    private static final String DEFINED_SIDES = "123456789ABCDEFG";
+
+    /** Stands in a reply for a symbol that cannot be listed. */
+    private static final long INVALID_SYMBOL = Symbols.encode("[N/A]");
+
+    private static final char SYMBOL_SUFFIX_SEPARATOR = '.';
+    private static final String COMMON_STOCK_CFI_PREFIX = "ES";
 
     private final FixRequestInputEncoder input = new FixRequestInputEncoder();
     private final UnsafeBuffer frame = Frame.allocate(input);
     private final RequestEncoder request = input.request();
     private final byte[] identifier = new byte[FixRequestInputEncoder.clOrdIdLength()];
+    private final StringBuilder symbolText = new StringBuilder();
+    private final int tradingDay;
+
+    public RequestParser(int tradingDay) {
+        this.tradingDay = tradingDay;
+    }
 
     /** Returns whether messages of {@code msgType} can be parsed. */
     public static boolean isRequest(char msgType) {
@@ -49,31 +59,51 @@ public final class RequestParser {
         };
     }
 
+    /** Returns whether a request of {@code msgType} is a new order or a replace. */
+    public static boolean isOrder(char msgType) {
+        return msgType == FIX44MsgTypes.NewOrderSingle || msgType == FIX44MsgTypes.OrderCancelReplaceRequest;
+    }
+
     /**
      * Returns a FixRequestInput frame, which is valid until the next call.
      *
-     * @param busy whether a valid new order or replace has to be refused as busy
+     * @param refusedTag the result of the validation
+     * @param busy whether to refuse the request as busy if it is valid
+     * @param logonTimeMs the SendingTime of the session's Logon
      */
-    public DirectBuffer parse(char msgType, Fields fields, int session, long msgSeqNum, boolean busy) {
+    public DirectBuffer parse(Fields fields, int session, int refusedTag, boolean busy, long logonTimeMs) {
+        char msgType = fields.getMsgType();
         frame.setMemory(Frame.HEADER_LENGTH, FixRequestInputEncoder.BLOCK_LENGTH, (byte) 0);
-        input.msgType((byte) msgType).session(session).msgSeqNum(msgSeqNum);
+        input.msgType((byte) msgType)
+                .session(session)
+                .msgSeqNum(fields.getInteger(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE));
         if (msgType == FIX44MsgTypes.OrderStatusRequest) {
             parseStatusRequest(fields);
             return frame;
         }
+        boolean possResend = fields.isSet(FIX44Tags.PossResend);
         input.putClOrdId(readIdentifier(fields, FIX44Tags.ClOrdID), 0)
-                .possResend(Booleans.encode(fields.isSet(FIX44Tags.PossResend)));
+                .possResend(Booleans.encode(possResend))
+                .refusalReason(busy ? FixReason.BUSY.getCode() : 0);
+        if (refusedTag != MessageValidator.NO_REFUSED_TAG) {
+            refuseAsUnsupported(refusedTag);
+        }
         switch (msgType) {
-            case FIX44MsgTypes.NewOrderSingle -> parseOrder(Action.ENTER, fields, busy);
+            case FIX44MsgTypes.NewOrderSingle -> parseOrder(Action.ENTER, fields);
             case FIX44MsgTypes.OrderCancelReplaceRequest -> {
                 input.putTargetClOrdId(readIdentifier(fields, FIX44Tags.OrigClOrdID), 0);
-                parseOrder(Action.REPLACE, fields, busy);
+                parseOrder(Action.REPLACE, fields);
             }
             case FIX44MsgTypes.OrderCancelRequest -> {
                 input.putTargetClOrdId(readIdentifier(fields, FIX44Tags.OrigClOrdID), 0);
                 request.action(Action.CANCEL);
             }
             default -> parseMassCancel(fields);
+        }
+        if (!isOrder(msgType)) {
+            input.memberTimeMs(fields.getEpochMilli(FIX44Tags.SendingTime));
+        } else if (possResend) {
+            input.memberTimeMs(readCreationTimeMs(fields, logonTimeMs));
         }
         return frame;
     }
@@ -83,26 +113,23 @@ public final class RequestParser {
         if (fields.hasField(FIX44Tags.OrdStatusReqID)) {
             input.putClOrdId(readIdentifier(fields, FIX44Tags.OrdStatusReqID), 0);
         }
-        input.side((byte) readSide(fields));
+        input.side((byte) fields.getChar(FIX44Tags.Side));
         request.symbol(readSymbol(fields));
     }
 
-    private void parseOrder(Action action, Fields fields, boolean busy) {
-        input.refusalReason(busy ? FixReason.BUSY.getCode() : 0);
-        request.action(action).symbol(readSymbol(fields)).flags((short) readFlags(fields));
+    private void parseOrder(Action action, Fields fields) {
+        long symbol = readSymbol(fields);
         int quantity = readNumber(fields, FIX44Tags.OrderQty, 0, Reason.INVALID_QUANTITY);
-        request.quantity(quantity);
-        // Ignoring either instruction would execute or display more than the member asked for.
-        if ((fields.hasField(FIX44Tags.MinQty) && fields.getDecimal(FIX44Tags.MinQty, 0) > 1)
-                || (fields.hasField(FIX44Tags.MaxFloor) && fields.getDecimal(FIX44Tags.MaxFloor, 0) < quantity)) {
-            input.refusalReason(FixReason.UNSUPPORTED_INSTRUCTION.getCode());
-        }
-        char side = readSide(fields);
+        request.action(action).symbol(symbol).quantity(quantity);
+        parseFlags(fields);
+        checkInstrument(fields, symbol);
+        checkRedundantTerms(fields, quantity);
+        char side = fields.getChar(FIX44Tags.Side);
         input.side((byte) side);
         switch (side) {
             case SideValues.Buy -> request.side(Side.BUY);
             case SideValues.Sell, SideValues.SellShort, SideValues.SellShortExempt -> request.side(Side.SELL);
-            default -> refuse(Reason.INVALID_SIDE);
+            default -> refuse(Reason.INVALID_SIDE, FIX44Tags.Side);
         }
         char orderType = fields.getChar(FIX44Tags.OrdType);
         if (orderType == OrdTypeValues.Limit || fields.hasField(FIX44Tags.Price)) {
@@ -111,7 +138,7 @@ public final class RequestParser {
         switch (orderType) {
             case OrdTypeValues.Limit -> request.orderType(OrderType.LIMIT);
             case OrdTypeValues.Market -> request.orderType(OrderType.MARKET);
-            default -> refuse(Reason.INVALID_ORDER_TYPE);
+            default -> refuse(Reason.INVALID_ORDER_TYPE, FIX44Tags.OrdType);
         }
         parseTimeInForce(fields);
     }
@@ -124,7 +151,7 @@ public final class RequestParser {
             case TimeInForceValues.ImmediateOrCancel -> request.timeInForce(TimeInForce.IOC);
             case TimeInForceValues.FillOrKill -> request.timeInForce(TimeInForce.FOK);
             default -> {
-                refuse(Reason.INVALID_TIME_IN_FORCE);
+                refuse(Reason.INVALID_TIME_IN_FORCE, FIX44Tags.TimeInForce);
                 return;
             }
         }
@@ -132,74 +159,109 @@ public final class RequestParser {
     }
 
     private void parseMassCancel(Fields fields) {
-        if (fields.hasField(FIX44Tags.Side)) {
-            throw Fields.createValueException(FIX44Tags.Side, "absent: a mass cancel covers both sides");
-        }
         request.action(Action.MASS_CANCEL)
                 .symbol(
                         switch (fields.getChar(FIX44Tags.MassCancelRequestType)) {
                             case MassCancelRequestTypeValues.CancelOrdersForASecurity -> readSymbol(fields);
                             case MassCancelRequestTypeValues.CancelAllOrders -> Symbols.ALL;
-                            default -> throw Fields.createValueException(FIX44Tags.MassCancelRequestType, "1 or 7");
+                            default -> throw InvalidFieldException.forValue(FIX44Tags.MassCancelRequestType, "1 or 7");
                         });
     }
 
-    private int readFlags(Fields fields) {
+    private void parseFlags(Fields fields) {
         int flags = OrderFlags.NONE;
+        int statedFlags = OrderFlags.NONE;
         if (fields.hasField(WexTags.SELF_TRADE_PREVENTION)) {
             flags = (int) fields.getInteger(WexTags.SELF_TRADE_PREVENTION, 0, SelfTradePrevention.CANCEL_BOTH.value());
+            statedFlags = OrderFlags.CANCEL_BOTH;
         }
-        if (!fields.hasField(FIX44Tags.ExecInst)) {
-            return flags;
+        // The dictionary refuses every other ExecInst.
+        int postOnlyFlag = fields.hasField(FIX44Tags.ExecInst) ? OrderFlags.POST_ONLY : OrderFlags.NONE;
+        request.flags((short) (flags | postOnlyFlag));
+        input.statedFlags((short) (statedFlags | postOnlyFlag));
+    }
+
+    /** Refuses the fields that may describe another instrument than {@code symbol}. */
+    private void checkInstrument(Fields fields, long symbol) {
+        // The dictionary refuses every SecurityIDSource but the exchange's symbol.
+        if (fields.hasField(FIX44Tags.SecurityID)
+                && !(fields.hasField(FIX44Tags.SecurityIDSource)
+                        && encodeSymbol(fields.getValue(FIX44Tags.SecurityID)) == symbol)) {
+            refuseAsUnsupported(FIX44Tags.SecurityID);
         }
-        if (!fields.getValue(FIX44Tags.ExecInst).contentEquals(ExecInstValues.ParticipateDoNotInitiate)) {
-            input.refusalReason(FixReason.UNSUPPORTED_INSTRUCTION.getCode());
+        if (fields.hasField(FIX44Tags.CFICode)
+                && !fields.getValue(FIX44Tags.CFICode)
+                        .regionEquals(0, COMMON_STOCK_CFI_PREFIX.length(), COMMON_STOCK_CFI_PREFIX)) {
+            refuseAsUnsupported(FIX44Tags.CFICode);
         }
-        return flags | OrderFlags.POST_ONLY;
+    }
+
+    /** Refuses the fields that are supported only with a value that holds for the order anyway. */
+    private void checkRedundantTerms(Fields fields, int quantity) {
+        checkRange(fields, FIX44Tags.MinQty, 0, 1);
+        checkRange(fields, FIX44Tags.MaxFloor, quantity, Integer.MAX_VALUE);
+        checkRange(fields, FIX44Tags.MaxShow, quantity, Integer.MAX_VALUE);
+        checkRange(fields, FIX44Tags.TradeDate, tradingDay, tradingDay);
+    }
+
+    private void checkRange(Fields fields, int tag, int min, int max) {
+        if (fields.hasField(tag)) {
+            int value = fields.getDecimal(tag, 0);
+            if (value < min || value > max) {
+                refuseAsUnsupported(tag);
+            }
+        }
     }
 
     private int readNumber(Fields fields, int tag, int scale, Reason reasonIfOutOfRange) {
         int number = fields.getDecimal(tag, scale);
         if (number == Fields.OUT_OF_RANGE) {
-            refuse(reasonIfOutOfRange);
+            refuse(reasonIfOutOfRange, tag);
             return 0;
         }
         return number;
     }
 
     private byte[] readIdentifier(Fields fields, int tag) {
-        FIXValue value = fields.getValue(tag);
-        boolean isValid = value.length() <= identifier.length;
-        for (int index = 0; index < value.length(); index++) {
-            isValid &= value.byteAt(index) != 0;
-        }
-        if (!isValid) {
-            throw Fields.createValueException(tag, "at most " + identifier.length + " bytes long, without NUL");
-        }
         Arrays.fill(identifier, (byte) 0);
-        value.copyTo(identifier);
+        fields.getIdentifier(tag, identifier.length).copyTo(identifier);
         return identifier;
     }
 
-    private void refuse(Reason reason) {
-        input.refusalReason(reason.value());
-    }
-
-    private static char readSide(Fields fields) {
-        char side = fields.getChar(FIX44Tags.Side);
-        if (DEFINED_SIDES.indexOf(side) < 0) {
-            throw Fields.createValueException(FIX44Tags.Side, "1, 2, 5 or 6");
-        }
-        return side;
-    }
-
     private long readSymbol(Fields fields) {
-        FIXValue symbol = fields.getValue(FIX44Tags.Symbol);
+        CharSequence text = fields.getValue(FIX44Tags.Symbol);
+        if (fields.hasField(FIX44Tags.SymbolSfx)) {
+            symbolText.setLength(0);
+            text = symbolText.append(text).append(SYMBOL_SUFFIX_SEPARATOR).append(fields.getValue(FIX44Tags.SymbolSfx));
+        }
+        long symbol = encodeSymbol(text);
+        if (symbol == INVALID_SYMBOL) {
+            refuse(
+                    Reason.UNKNOWN_SYMBOL,
+                    fields.hasField(FIX44Tags.SymbolSfx) ? FIX44Tags.SymbolSfx : FIX44Tags.Symbol);
+        }
+        return symbol;
+    }
+
+    private void refuse(Reason reason, int tag) {
+        input.refusalReason(reason.value()).refusedTag(tag);
+    }
+
+    private void refuseAsUnsupported(int tag) {
+        input.refusalReason(FixReason.UNSUPPORTED_INSTRUCTION.getCode()).refusedTag(tag);
+    }
+
+    /** An order with PossResend but without a time of its own was first sent before the Logon. */
+    private static long readCreationTimeMs(Fields fields, long logonTimeMs) {
+        int tag = fields.hasField(FIX44Tags.TransactTime) ? FIX44Tags.TransactTime : FIX44Tags.OrigSendingTime;
+        return fields.hasField(tag) ? fields.getEpochMilli(tag) : logonTimeMs;
+    }
+
+    private static long encodeSymbol(CharSequence text) {
         try {
-            return Symbols.encode(symbol);
+            return Symbols.encode(text);
         } catch (IllegalArgumentException e) {
-            refuse(Reason.UNKNOWN_SYMBOL);
-            return Symbols.encode("[N/A]");
+            return INVALID_SYMBOL;
         }
     }
 }

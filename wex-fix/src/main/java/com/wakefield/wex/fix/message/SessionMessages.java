@@ -1,12 +1,16 @@
 package com.wakefield.wex.fix.message;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionMessageEncoder;
 
 /** Creates the FixSessionMessage frames: the stored form of the messages that concern no order. */
 public final class SessionMessages {
+    private static final short LOGON_REFUSED = 1;
+
     private SessionMessages() {}
 
     public static Frame createLogon(int heartBtInt, boolean resetSeqNum, int cancelOnDisconnectMs) {
@@ -19,6 +23,23 @@ public final class SessionMessages {
     /** Creates a Heartbeat or TestRequest with the TestReqID {@code text}, or a Logout or News with that text. */
     public static Frame createMessage(char msgType, String text) {
         return toFrame(startMessage(msgType, text));
+    }
+
+    /** Creates the Logout that refuses a Logon. */
+    public static Frame createLogonRefusal(String text) {
+        return toFrame(startMessage(FIX44MsgTypes.Logout, text).rejectReason(LOGON_REFUSED));
+    }
+
+    public static boolean isLogonRefusal(FixSessionMessageDecoder message) {
+        return message.msgType() == FIX44MsgTypes.Logout && message.rejectReason() == LOGON_REFUSED;
+    }
+
+    /** Creates the Heartbeat that answers {@code testRequest}. */
+    public static Frame createTestReply(Fields testRequest) {
+        int maxLength = FixSessionMessageEncoder.textLength();
+        return createMessage(
+                FIX44MsgTypes.Heartbeat,
+                testRequest.getIdentifier(FIX44Tags.TestReqID, maxLength).toString());
     }
 
     public static Frame createResendRequest(long beginSeqNum) {

@@ -9,7 +9,5 @@ public final class WexTags {
     public static final int SELF_TRADE_PREVENTION = 5005;
     public static final int CANCEL_ON_DISCONNECT_MS = 5006;
 
-    static final int MAX_TAG = CANCEL_ON_DISCONNECT_MS;
-
     private WexTags() {}
 }

@@ -2,44 +2,57 @@ package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.Timer;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the primary keeps for a session that has logged on today, across its connections. Its fields run ahead of the
  * {@link SessionState} by the inputs that are not saved yet.
  */
 final class ActiveSession {
+    private static final Logger LOG = LoggerFactory.getLogger(ActiveSession.class);
+    private static final String DROP_COPY_LIMIT_TEXT =
+            "this drop copy has exceeded its share of the FIX gateway's memory; use a native drop copy today";
+
     private final SessionServer server;
     private final NativeLink link;
     private final Timer gracePeriodTimer;
     private final Account account;
+    private final ArrayDeque<LongConsumer> logonReplyActions = new ArrayDeque<>();
     private @Nullable Account configuredAccount;
     private @Nullable SessionProtocol protocol;
     private long nextInboundSeqNum;
     private int cancelOnDisconnectMs;
     private int unappliedLogonCount;
+    private boolean restricted;
 
     /** {@code state} is null if the creation of the session is not applied yet. */
     ActiveSession(SessionServer server, Account account, @Nullable SessionState state) {
         this.server = server;
         this.account = account;
         this.configuredAccount = account;
-        this.link = new NativeLink(server, account);
+        this.link = new NativeLink(server, account, this::stopDropCopyIfOverLimit);
         this.gracePeriodTimer =
                 server.getLoop().createTimer(() -> server.getInputs().appendDisconnect(account.session()));
         this.nextInboundSeqNum = state == null ? 1 : state.getNextInboundSeqNum();
         this.cancelOnDisconnectMs = state == null ? CancelOnDisconnect.OFF : state.getCancelOnDisconnectMs();
         link.logIn();
         if (state == null || state.getGracePeriodStartNs() == 0) {
-            startGracePeriod();
-        } else {
+            journalLogoff();
+        } else if (cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
             resumeGracePeriod(state.getGracePeriodStartNs());
         }
     }
@@ -80,8 +93,23 @@ final class ActiveSession {
 
     void detach() {
         protocol = null;
-        startGracePeriod();
+        journalLogoff();
         server.getCounters().sessionCount--;
+    }
+
+    /** Throws if {@code logon} does not fit the session's state. */
+    void checkLogon(Logon logon) {
+        if (!logon.resetsSeqNum() && logon.msgSeqNum() < nextInboundSeqNum) {
+            throw Headers.createSeqNumException(logon.msgSeqNum(), nextInboundSeqNum);
+        }
+        SessionState state = server.getReplica().getStateMachine().findSession(account.session());
+        long nextSeqNum = state == null ? 1 : state.getMessageStore().getNextSeqNum();
+        if (logon.nextExpectedSeqNum() > nextSeqNum) {
+            throw InvalidFieldException.forValue(FIX44Tags.NextExpectedMsgSeqNum, "at most " + nextSeqNum);
+        }
+        if (isDropCopyOverLimit()) {
+            throw new ProtocolException(DROP_COPY_LIMIT_TEXT);
+        }
     }
 
     void sendLogon(Logon logon) {
@@ -92,16 +120,41 @@ final class ActiveSession {
                     : logon.cancelOnDisconnectMs();
         }
         unappliedLogonCount++;
-        send(SessionMessages.createLogon(logon.heartBtInt(), logon.resetsSeqNum(), cancelOnDisconnectMs));
+        sendLogonReply(
+                SessionMessages.createLogon(logon.heartBtInt(), logon.resetsSeqNum(), cancelOnDisconnectMs),
+                this::onLogonApplied);
         if (cancelOnDisconnectMs != previousMs) {
             link.logIn();
         }
     }
 
-    void onLogonApplied(long msgSeqNum) {
-        // An earlier Logon belongs to a connection that has closed since.
-        if (--unappliedLogonCount == 0 && protocol != null) {
-            protocol.getSender().startAt(msgSeqNum);
+    /** Journals {@code reply}. {@code action} gets its MsgSeqNum once it is saved. */
+    void sendLogonReply(Frame reply, LongConsumer action) {
+        logonReplyActions.add(action);
+        send(reply);
+    }
+
+    void onLogonReplyApplied(long msgSeqNum) {
+        logonReplyActions.remove().accept(msgSeqNum);
+    }
+
+    /** A drop copy holds the open orders of native sessions, which the shard cannot refuse. So it stops instead. */
+    private void stopDropCopyIfOverLimit() {
+        if (isDropCopyOverLimit()) {
+            LOG.warn("stopped {}: {}", account.credentials(), DROP_COPY_LIMIT_TEXT);
+            link.close();
+            if (protocol != null) {
+                protocol.logOut(DROP_COPY_LIMIT_TEXT);
+            }
+        }
+    }
+
+    /** Refuses the session's orders and replaces for the rest of the day. */
+    void restrictToCancels() {
+        if (!restricted) {
+            restricted = true;
+            LOG.warn("{} has used its share of fix_state_bytes, and can only cancel today", account.credentials());
+            server.getInputs().appendRestriction(account.session());
         }
     }
 
@@ -131,9 +184,20 @@ final class ActiveSession {
         link.close();
     }
 
-    private void startGracePeriod() {
+    private boolean isDropCopyOverLimit() {
+        return !account.protocol().isTrading() && server.getLimits().exceedsMemoryShare(account.session());
+    }
+
+    private void onLogonApplied(long msgSeqNum) {
+        // An earlier Logon belongs to a connection that has closed since.
+        if (--unappliedLogonCount == 0 && protocol != null) {
+            protocol.getSender().startAt(msgSeqNum);
+        }
+    }
+
+    private void journalLogoff() {
+        server.getInputs().appendLogoff(account.session());
         if (cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
-            server.getInputs().appendLogoff(account.session());
             gracePeriodTimer.schedule(MILLISECONDS.toNanos(cancelOnDisconnectMs));
         }
     }

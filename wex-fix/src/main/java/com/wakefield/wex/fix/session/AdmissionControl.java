@@ -3,41 +3,67 @@ package com.wakefield.wex.fix.session;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
+import com.wakefield.wex.transport.RoundTripEstimator;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Decides which orders have queued too long in the FIX gateway. It times a request on the primary's clock, from its
- * arrival in the member's socket until it is saved, and subtracts the distance to the backups.
+ * Measures how long orders wait in the FIX gateway, and decides which have waited too long. It times a request on the
+ * primary's clock, from its arrival in the member's socket until it is saved, and subtracts the usual time of a save.
  */
 final class AdmissionControl {
-    /**
-     * This many unsaved requests are not a queue. Timing them would turn every pause of a process into busy replies.
-     */
-    private static final int UNTIMED_REQUEST_COUNT = 32;
-
-    private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
-    private static final long MAX_STALL_NS = MILLISECONDS.toNanos(100);
-
     // After an order has expired, the sessions that send most are refused early, which costs half as much.
     // Otherwise iterations stay so long that every session's orders expire.
     private static final long OVERLOAD_DURATION_NS = MILLISECONDS.toNanos(100);
-    private static final long OVERLOAD_MAX_QUEUED_NS = MILLISECONDS.toNanos(1);
     private static final int FAIR_BATCH_SIZE = 8;
 
-    private static final long UNTIMED = Long.MAX_VALUE;
+    /** Less than an iteration of a loaded event loop. */
+    private static final long MAX_POLLED_LATENCY_NS = MICROSECONDS.toNanos(100);
+
+    /** Backups that take this long are not running, and polling may take their CPU. */
+    private static final long MAX_POLLED_AGE_NS = MICROSECONDS.toNanos(2_000);
 
     private final EventLoop loop;
-    private final SaveLatency saveLatency;
-    private final LongArrayQueue unsavedArrivalTimesNs = new LongArrayQueue();
-    private long savedArrivalNs;
-    private long overloadEndNs = Long.MIN_VALUE;
+    private final Replica<?> replica;
+    private final QueueDelayController journalDelay = new QueueDelayController();
+    // The controller forgets its own estimate when idle, and would take a stall that follows for the usual latency.
+    private final RoundTripEstimator saveLatency = new RoundTripEstimator();
+    // For each unsaved request, its wait in the socket and then the time at which it was read.
+    private final LongArrayQueue unsavedTimesNs = new LongArrayQueue();
+    private long endPosition;
+    private long savedSocketWaitNs;
+    private long savedReadNs;
+    private long lastExpiryNs;
 
-    AdmissionControl(EventLoop loop, SaveLatency saveLatency) {
+    AdmissionControl(EventLoop loop, Replica<?> replica) {
         this.loop = loop;
-        this.saveLatency = saveLatency;
+        this.replica = replica;
+        this.endPosition = replica.getEndPosition();
+    }
+
+    /** Call this after applying entries. */
+    void poll(long nowNs) {
+        if (replica.getEndPosition() > endPosition) {
+            endPosition = replica.getEndPosition();
+            journalDelay.onSend(endPosition, nowNs);
+        }
+        long latencyNs = journalDelay.onAcknowledge(replica.getAppliedPosition(), nowNs);
+        if (latencyNs >= 0) {
+            saveLatency.addSample(latencyNs, nowNs);
+        }
+        if (nowNs - lastExpiryNs > OVERLOAD_DURATION_NS) {
+            journalDelay.onQueueEmpty();
+        }
+    }
+
+    /** Returns whether a backup is about to acknowledge an entry. */
+    boolean isAckImminent() {
+        return replica.getAppliedPosition() < endPosition
+                && saveLatency.getBaseRoundTripNs() < MAX_POLLED_LATENCY_NS
+                && journalDelay.getOldestAgeNs(loop.getNowNs()) < MAX_POLLED_AGE_NS;
     }
 
     /**
@@ -45,34 +71,30 @@ final class AdmissionControl {
      * {@code arrivalNs}.
      */
     boolean refusesOrder(long arrivalNs, int batchIndex) {
-        boolean exceedsShare = loop.getNowNs() < overloadEndNs && batchIndex >= FAIR_BATCH_SIZE;
-        return saveLatency.getUnsavedAgeNs() - saveLatency.getDistanceNs() > MAX_STALL_NS
-                || (hasQueue()
-                        && loop.getNowNs() - arrivalNs > (exceedsShare ? OVERLOAD_MAX_QUEUED_NS : MAX_QUEUED_NS));
+        long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveLatency.getPathDelayNs();
+        return journalDelayNs > QueueDelayController.MAX_QUEUED_NS
+                || loop.getNowNs() - arrivalNs > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
     }
 
     void onRequestAppended(long arrivalNs) {
-        unsavedArrivalTimesNs.addLong(hasQueue() ? arrivalNs : UNTIMED);
+        unsavedTimesNs.addLong(loop.getNowNs() - arrivalNs);
+        unsavedTimesNs.addLong(loop.getNowNs());
     }
 
     void onRequestSaved() {
-        savedArrivalNs = unsavedArrivalTimesNs.pollLong();
+        savedSocketWaitNs = unsavedTimesNs.removeLong();
+        savedReadNs = unsavedTimesNs.removeLong();
     }
 
-    /** Returns whether the order that was saved last may still be forwarded. */
-    boolean admitSavedOrder() {
-        if (savedArrivalNs == UNTIMED) {
-            return true;
-        }
-        long queuedNs = Math.max(0, loop.refreshTime() - savedArrivalNs - saveLatency.getDistanceNs());
+    /** Returns how long the order that was saved last has waited. Past the queue limit it has expired. */
+    long measureSavedOrder() {
+        long queuedNs =
+                savedSocketWaitNs + Math.max(0, loop.refreshTime() - savedReadNs - saveLatency.getPathDelayNs());
         loop.getStageLatencies().record(Stage.QUEUE, queuedNs);
-        if (queuedNs > MAX_QUEUED_NS) {
-            overloadEndNs = loop.getNowNs() + OVERLOAD_DURATION_NS;
+        if (queuedNs > QueueDelayController.MAX_QUEUED_NS) {
+            lastExpiryNs = loop.getNowNs();
+            journalDelay.onOrderExpired();
         }
-        return queuedNs <= MAX_QUEUED_NS;
-    }
-
-    private boolean hasQueue() {
-        return unsavedArrivalTimesNs.size() >= UNTIMED_REQUEST_COUNT;
+        return queuedNs;
     }
 }

@@ -8,6 +8,7 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.MessageFormatter;
+import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -19,18 +20,22 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One connection to the FIX port of the primary. It checks the Logon, and passes the rest to a {@link SessionProtocol}.
  */
-final class FixConnection implements ByteConnection.Handler {
+final class FixConnection implements ByteConnection.Handler, MessageReader.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(FixConnection.class);
     private static final long LOGON_TIMEOUT_SECONDS = 15;
 
     private final SessionServer server;
     private final FixTransport transport;
     private final Timer logonTimer;
     private @Nullable SessionProtocol protocol;
-    private String compId = "UNKNOWN";
+    private String senderCompId = "";
+    private boolean refused;
 
     FixConnection(SessionServer server, Socket socket, Optional<SSLContext> tlsContext) {
         this.server = server;
@@ -43,7 +48,7 @@ final class FixConnection implements ByteConnection.Handler {
     @Override
     public void onInput(ByteBuffer input) {
         try {
-            server.readMessages(this, input);
+            server.getReader().read(input, this);
         } catch (ProtocolException | InvalidFieldException e) {
             input.position(input.limit());
             disconnect(String.valueOf(e.getMessage()));
@@ -59,8 +64,10 @@ final class FixConnection implements ByteConnection.Handler {
         }
     }
 
-    void onMessage(Fields fields) {
-        if (transport.isClosed() || fields.getMsgType().isEmpty()) {
+    @Override
+    public void onMessage(Fields fields) {
+        server.getCounters().receivedCount++;
+        if (transport.isClosed() || refused) {
             return;
         }
         if (protocol == null) {
@@ -70,18 +77,24 @@ final class FixConnection implements ByteConnection.Handler {
         }
     }
 
-    /** Sends a Logout and closes. Before a Logon is accepted, the Logout is outside the session's sequence numbers. */
+    @Override
+    public void onGarbledInput() {
+        if (protocol == null) {
+            throw new ProtocolException("the first message is garbled, or its BodyLength or CheckSum is wrong");
+        }
+    }
+
+    /**
+     * Sends a Logout and closes. Without a session there is no Logout: it would have no MsgSeqNum of its own, and would
+     * put the member's engine out of step.
+     */
     void disconnect(String cause) {
         if (protocol != null) {
             protocol.logOut(cause);
-            return;
+        } else {
+            recordRefusal(cause);
+            close();
         }
-        server.getCounters().refusedLogonCount++;
-        Frame logout = SessionMessages.createMessage(FIX44MsgTypes.Logout, cause);
-        transport.append(server.getFormatter()
-                .format(new MessageFormatter.Target(compId, false), 1, logout, MessageFormatter.NOT_RESENT));
-        transport.flush();
-        close();
     }
 
     void close() {
@@ -89,25 +102,51 @@ final class FixConnection implements ByteConnection.Handler {
     }
 
     private void onLogon(Fields fields) {
-        String username = fields.getValue(FIX44Tags.SenderCompID).toString();
-        compId = username.substring(0, Math.min(username.length(), ChallengeResponseEncoder.usernameLength()));
-        if (!fields.getValue(FIX44Tags.MsgType).contentEquals(FIX44MsgTypes.Logon)) {
+        senderCompId = fields.getValue(FIX44Tags.SenderCompID).toString();
+        if (fields.getMsgType() != FIX44MsgTypes.Logon) {
             throw new ProtocolException("the first message must be a Logon");
         }
         Account account = server.getDirectory()
-                .authenticate(username, fields.getValue(FIX44Tags.Password).toString());
-        Headers.checkHeader(fields, username, server.getLoop().getClock());
-        Logon logon = Logon.parse(fields);
+                .authenticate(senderCompId, fields.getValue(FIX44Tags.Password).toString());
+        Headers.checkHeader(fields, senderCompId, server.getLoop().getClock());
         ActiveSession session = server.openSession(account, this);
         SessionProtocol existing = session.getProtocol();
         if (existing != null && !existing.tryCloseForNewLogon()) {
             throw new ProtocolException("the session is logged on through another connection");
         }
-        if (!logon.resetsSeqNum() && logon.msgSeqNum() < session.getNextInboundSeqNum()) {
-            throw Headers.createSeqNumException(logon.msgSeqNum(), session.getNextInboundSeqNum());
+        Logon logon;
+        try {
+            logon = Logon.parse(fields, server.getValidator().validate(fields));
+            session.checkLogon(logon);
+        } catch (ProtocolException | InvalidFieldException e) {
+            refuseLogon(session, String.valueOf(e.getMessage()));
+            return;
         }
         logonTimer.cancel();
         protocol = new SessionProtocol(server, session, transport);
         protocol.onLogon(logon);
+    }
+
+    /** Sends a Logout with the session's next MsgSeqNum, once that is saved. */
+    private void refuseLogon(ActiveSession session, String cause) {
+        recordRefusal(cause);
+        Frame logout = SessionMessages.createLogonRefusal(cause);
+        session.sendLogonReply(logout, msgSeqNum -> {
+            MessageFormatter.Target target = new MessageFormatter.Target(senderCompId, false);
+            transport.append(
+                    server.getFormatter().format(target, msgSeqNum, logout, MessageFormatter.NOT_RESENT, false));
+            transport.flush();
+            close();
+        });
+    }
+
+    private void recordRefusal(String cause) {
+        if (!refused) {
+            refused = true;
+            server.getCounters().refusedLogonCount++;
+            String name = senderCompId.substring(
+                    0, Math.min(senderCompId.length(), ChallengeResponseEncoder.usernameLength()));
+            LOG.warn("refused a FIX connection with SenderCompID '{}': {}", name.replaceAll("[^ -~]", "?"), cause);
+        }
     }
 }

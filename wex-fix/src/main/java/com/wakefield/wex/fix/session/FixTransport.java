@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.session;
 
+import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
@@ -27,13 +28,12 @@ final class FixTransport implements ByteConnection.Handler {
     private final @Nullable EmbeddedChannel tlsChannel;
     private final ByteBuffer decryptedInput;
     private final ByteBuf unencryptedOutput = Unpooled.buffer(0);
-    private long arrivalNs;
-    private long lastReadNs = Long.MIN_VALUE;
-    private boolean lastReadFull;
+    private final ArrivalEstimator arrivalEstimator;
 
     FixTransport(EventLoop loop, Socket socket, Optional<SSLContext> tlsContext, ByteConnection.Handler handler) {
         this.loop = loop;
         this.handler = handler;
+        this.arrivalEstimator = new ArrivalEstimator(loop);
         this.connection = new ByteConnection(socket, this, INPUT_CAPACITY);
         this.tlsChannel = tlsContext.map(FixTransport::createTlsChannel).orElse(null);
         this.decryptedInput = ByteBuffer.allocate(tlsChannel == null ? 0 : INPUT_CAPACITY);
@@ -68,10 +68,13 @@ final class FixTransport implements ByteConnection.Handler {
 
     /** Returns since when the input of the latest read may have waited in the socket. */
     long getArrivalNs() {
-        return arrivalNs;
+        return arrivalEstimator.getArrivalNs();
     }
 
     void setReadEnabled(boolean enabled) {
+        if (!enabled) {
+            arrivalEstimator.onReadDisabled();
+        }
         connection.setReadEnabled(enabled);
     }
 
@@ -85,7 +88,8 @@ final class FixTransport implements ByteConnection.Handler {
 
     @Override
     public void onInput(ByteBuffer input) {
-        updateArrivalTime(input.limit() == INPUT_CAPACITY);
+        loop.refreshTime();
+        arrivalEstimator.onRead(input.limit(), input.limit() == INPUT_CAPACITY);
         if (tlsChannel == null) {
             handler.onInput(input);
         } else if (tlsChannel.isOpen()) {
@@ -103,17 +107,6 @@ final class FixTransport implements ByteConnection.Handler {
         if (tlsChannel != null) {
             loop.execute(tlsChannel::finishAndReleaseAll);
         }
-    }
-
-    /** A read that fills the buffer leaves input in the socket, which may be as old as that of the first such read. */
-    private void updateArrivalTime(boolean isFull) {
-        boolean continuesBacklog = lastReadFull && (isFull || lastReadNs >= loop.getEarliestArrivalNs());
-        long nowNs = loop.refreshTime();
-        if (!continuesBacklog) {
-            arrivalNs = Math.max(lastReadNs, loop.getEarliestArrivalNs());
-        }
-        lastReadNs = nowNs;
-        lastReadFull = isFull;
     }
 
     private void decrypt(EmbeddedChannel channel, ByteBuffer input) {

@@ -47,7 +47,7 @@ final class Headers {
         long ageSeconds =
                 fields.getEpochSecond(FIX44Tags.SendingTime) - fields.getEpochSecond(FIX44Tags.OrigSendingTime);
         if (ageSeconds > NANOSECONDS.toSeconds(dayAgeNs) + 1) {
-            throw Fields.createValueException(FIX44Tags.OrigSendingTime, "within the current trading day");
+            throw InvalidFieldException.forValue(FIX44Tags.OrigSendingTime, "within the current trading day");
         }
     }
 

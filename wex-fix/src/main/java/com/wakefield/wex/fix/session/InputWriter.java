@@ -1,17 +1,21 @@
 package com.wakefield.wex.fix.session;
 
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.fix.state.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputEncoder;
+import com.wakefield.wex.protocol.codec.FixConfirmationInputEncoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
+import com.wakefield.wex.protocol.codec.FixRestrictInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
+import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.Replica;
@@ -55,10 +59,20 @@ final class InputWriter {
                 .hashSeed(hashSeed)
                 .tradingDay(day.tradingDay())
                 .maxClOrdIdCount(day.maxClOrdIdCount())
-                .formatVersion(FixState.FORMAT_VERSION)
+                .formatVersion(FixFormat.CURRENT.getVersion())
                 .partitionCount(day.partitionCount())
                 .shard(day.shard())
                 .shardCount(day.shardCount());
+        appendInput(buffer);
+    }
+
+    void appendUpgrade() {
+        startInput(new FixUpgradeInputEncoder(), null).formatVersion(FixFormat.CURRENT.getVersion());
+        appendInput(buffer);
+    }
+
+    void appendConfirmation(int session, long endPosition) {
+        startInput(new FixConfirmationInputEncoder(), null).session(session).endPosition(endPosition);
         appendInput(buffer);
     }
 
@@ -86,13 +100,22 @@ final class InputWriter {
     }
 
     /** Answers a pending request that has not been forwarded, as an order gateway would. */
-    void appendBusyReport(int session, long requestId) {
-        busyReport.reportType(ReportType.BUSY).session(session).requestId(requestId);
+    void appendBusyReport(int session, long requestId, int queuedUs) {
+        busyReport
+                .reportType(ReportType.BUSY)
+                .session(session)
+                .requestId(requestId)
+                .queuedUs(queuedUs);
         appendReport(session, busyReportFrame);
     }
 
     void appendCaughtUp(int session, long firstRequestId) {
         startInput(new FixCaughtUpInputEncoder(), null).session(session).firstRequestId(firstRequestId);
+        appendInput(buffer);
+    }
+
+    void appendRestriction(int session) {
+        startInput(new FixRestrictInputEncoder(), null).session(session);
         appendInput(buffer);
     }
 

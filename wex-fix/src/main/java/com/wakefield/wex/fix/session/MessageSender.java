@@ -63,6 +63,11 @@ final class MessageSender {
         return lastSentNs;
     }
 
+    /** Returns whether the Logon has been applied and no resend is in progress. */
+    boolean isSendingNewMessages() {
+        return reader != null && resendSeqNum == NONE;
+    }
+
     /** Makes the messages from {@code seqNum} follow the next Logon without a ResendRequest, unless it is 0. */
     void setNextExpectedSeqNum(long seqNum) {
         nextExpectedSeqNum = seqNum;
@@ -71,7 +76,7 @@ final class MessageSender {
     /** Continues with the Logon that is about to be stored as {@code logonSeqNum}. */
     void startAt(long logonSeqNum) {
         if (reader != null) {
-            // A reset in the middle of a connection is about to overwrite these.
+            // A reset in the middle of a connection is about to take the numbers of these.
             appendMessages(reader);
         }
         MessageStore store = server.getState(session.getAccount()).getMessageStore();
@@ -138,15 +143,15 @@ final class MessageSender {
             }
             lastSentNs = loop.getNowNs();
             if (resendSeqNum == NONE) {
-                appendNewMessage();
+                appendNewMessage(source.isPossResend(nextSeqNum));
             } else {
-                appendResentMessage();
+                appendResentMessage(source.isPossResend(resendSeqNum));
             }
         }
     }
 
-    private void appendNewMessage() {
-        transport.append(formatter.format(target, nextSeqNum++, message, MessageFormatter.NOT_RESENT));
+    private void appendNewMessage(boolean possResend) {
+        transport.append(formatter.format(target, nextSeqNum++, message, MessageFormatter.NOT_RESENT, possResend));
         server.getCounters().sentCount++;
         if (nextExpectedSeqNum != NONE) {
             // A member that expects the Logon itself has missed nothing.
@@ -157,11 +162,11 @@ final class MessageSender {
         }
     }
 
-    private void appendResentMessage() {
+    private void appendResentMessage(boolean possResend) {
         if (formatter.isResendable(message)) {
             finishGap();
-            transport.append(
-                    formatter.format(target, resendSeqNum, message, StoredMessageReader.getTimestampNs(message)));
+            transport.append(formatter.format(
+                    target, resendSeqNum, message, StoredMessageReader.getTimestampNs(message), possResend));
             server.getCounters().resentCount++;
         } else if (gapStartSeqNum == NONE) {
             gapStartSeqNum = resendSeqNum;

@@ -54,6 +54,7 @@ final class NativeLink implements ConnectionHandler {
 
     private final SessionServer server;
     private final Account account;
+    private final Runnable reportListener;
     private final Timer retryTimer;
     private final Timer readTimer;
     private final int maxBacklogBytes;
@@ -68,7 +69,9 @@ final class NativeLink implements ConnectionHandler {
     private int usedLoginNumber;
     private boolean loggedIn;
 
-    NativeLink(SessionServer server, Account account) {
+    /** {@code reportListener} runs after each report is journaled, and may close the link. */
+    NativeLink(SessionServer server, Account account, Runnable reportListener) {
+        this.reportListener = reportListener;
         this.server = server;
         this.account = account;
         this.retryTimer = server.getLoop().createTimer(this::logIn);
@@ -98,10 +101,14 @@ final class NativeLink implements ConnectionHandler {
                 .connect(directory.getGateway(gatewayIndex), OPTIONS, directory.getNativeCredentials(account), this);
     }
 
-    void send(RequestDecoder request) {
+    /** {@code queuedUs} is how long an order has waited in this shard. */
+    void send(RequestDecoder request, int firstLoginNumber, int queuedUs) {
         if (loggedIn) {
-            Requests.copy(
-                    request, requireNonNull(connection).append(requestEncoder).request());
+            requireNonNull(connection)
+                    .append(requestEncoder)
+                    .firstLoginNumber(firstLoginNumber)
+                    .queuedUs(queuedUs);
+            Requests.copy(request, requestEncoder.request());
         }
     }
 
@@ -171,6 +178,7 @@ final class NativeLink implements ConnectionHandler {
         if (report.reportSequence() != 0) {
             advanceReplay(report.partition(), report.reportSequence());
         }
+        reportListener.run();
         updateReading();
     }
 
@@ -179,9 +187,9 @@ final class NativeLink implements ConnectionHandler {
         retryDelayNs = MIN_RETRY_DELAY_NS;
         SessionState state = server.getState(account);
         firstRequestId = state.getNextRequestId();
-        state.forEachPendingRequest(request -> {
+        state.forEachPendingRequest((request, firstLoginNumber) -> {
             if (Requests.isCancel(request.action())) {
-                send(request);
+                send(request, firstLoginNumber, 0);
             }
         });
         finishReplayIfComplete();

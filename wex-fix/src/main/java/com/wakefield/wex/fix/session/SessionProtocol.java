@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
@@ -10,10 +11,10 @@ import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.message.SessionMessages;
-import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +22,7 @@ import org.slf4j.LoggerFactory;
 final class SessionProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(SessionProtocol.class);
 
-    /** Past this many unanswered requests, which in practice are cancels, TCP backpressure slows the member. */
-    private static final int MAX_PENDING_REQUEST_COUNT = 250_000;
-
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(10);
-    private static final char MULTI_CHARACTER_MSG_TYPE = 0;
 
     private final SessionServer server;
     private final EventLoop loop;
@@ -34,8 +31,10 @@ final class SessionProtocol {
     private final FixTransport transport;
     private final MessageSender sender;
     private final Heartbeats heartbeats;
+    private final DeliveryProbe deliveryProbe;
     private final Timer readTimer;
     private final InboundGap gap = new InboundGap();
+    private long logonTimeMs;
     private long batchArrivalNs;
     private int batchIndex;
     private boolean loggingOut;
@@ -48,6 +47,7 @@ final class SessionProtocol {
         this.transport = transport;
         this.sender = new MessageSender(server, session, transport);
         this.heartbeats = new Heartbeats(loop, session, sender, this::logOut);
+        this.deliveryProbe = new DeliveryProbe(server, session, sender);
         this.readTimer = loop.createTimer(this::updateReading);
         session.attach(this);
     }
@@ -67,7 +67,9 @@ final class SessionProtocol {
         }
         sender.setNextExpectedSeqNum(logon.nextExpectedSeqNum());
         session.sendLogon(logon);
+        logonTimeMs = logon.sendingTimeMs();
         heartbeats.start(logon.heartBtInt());
+        deliveryProbe.start(SECONDS.toNanos(logon.heartBtInt()));
         requestMissingMessages();
     }
 
@@ -80,7 +82,7 @@ final class SessionProtocol {
             sequenceMessage(fields, msgSeqNum);
         } catch (InvalidFieldException e) {
             server.getCounters().sessionRejectCount++;
-            session.send(SessionMessages.createReject(msgSeqNum, fields.getMsgType(), e));
+            session.send(SessionMessages.createReject(msgSeqNum, fields.getMsgTypeText(), e));
             if (Headers.endsSession(e)) {
                 logOut(String.valueOf(e.getMessage()));
             }
@@ -95,6 +97,7 @@ final class SessionProtocol {
             loggingOut = true;
             LOG.info("{} logged out: {}", account.credentials(), cause);
             heartbeats.stop();
+            deliveryProbe.stop();
             session.send(SessionMessages.createMessage(FIX44MsgTypes.Logout, cause));
             sender.closeAfterJournaledMessages();
         }
@@ -118,13 +121,13 @@ final class SessionProtocol {
             LOG.info("{} disconnected without a Logout", account.credentials());
         }
         heartbeats.stop();
+        deliveryProbe.stop();
         readTimer.cancel();
         session.detach();
     }
 
     private void sequenceMessage(Fields fields, long msgSeqNum) {
-        CharSequence typeText = fields.getMsgType();
-        char msgType = typeText.length() == 1 ? typeText.charAt(0) : MULTI_CHARACTER_MSG_TYPE;
+        char msgType = fields.getMsgType();
         boolean isReset = msgType == FIX44MsgTypes.SequenceReset
                 ? !fields.isSet(FIX44Tags.GapFillFlag)
                 : msgType == FIX44MsgTypes.Logon && fields.isSet(FIX44Tags.ResetSeqNumFlag);
@@ -145,25 +148,37 @@ final class SessionProtocol {
                     || msgType == FIX44MsgTypes.TestRequest) {
                 processMessage(msgType, fields, msgSeqNum);
             }
-        } else if (!fields.isSet(FIX44Tags.PossDupFlag)) {
+        } else if (fields.isSet(FIX44Tags.PossDupFlag)) {
+            checkHeader(fields);
+        } else {
             throw Headers.createSeqNumException(msgSeqNum, expectedSeqNum);
         }
     }
 
-    private void processMessage(char msgType, Fields fields, long msgSeqNum) {
+    private void checkHeader(Fields fields) {
         Headers.checkHeader(fields, account.credentials().username(), loop.getClock());
+    }
+
+    private void processMessage(char msgType, Fields fields, long msgSeqNum) {
+        checkHeader(fields);
+        int refusedTag = server.getValidator().validate(fields);
         switch (msgType) {
-            case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.Reject, FIX44MsgTypes.BusinessMessageReject ->
+            case FIX44MsgTypes.Heartbeat -> {
+                if (fields.hasField(FIX44Tags.TestReqID)) {
+                    deliveryProbe.onHeartbeat(fields.getValue(FIX44Tags.TestReqID));
+                }
                 session.send(null);
-            case FIX44MsgTypes.TestRequest ->
-                session.send(SessionMessages.createMessage(
-                        FIX44MsgTypes.Heartbeat,
-                        fields.getValue(FIX44Tags.TestReqID).toString()));
+            }
+            case FIX44MsgTypes.Reject, FIX44MsgTypes.BusinessMessageReject -> session.send(null);
+            case FIX44MsgTypes.TestRequest -> session.send(SessionMessages.createTestReply(fields));
             case FIX44MsgTypes.ResendRequest -> {
+                long beginSeqNum = fields.getInteger(FIX44Tags.BeginSeqNo, 1, Long.MAX_VALUE);
                 long endSeqNum = fields.getInteger(FIX44Tags.EndSeqNo, 0, Long.MAX_VALUE);
-                sender.resend(
-                        fields.getInteger(FIX44Tags.BeginSeqNo, 1, Long.MAX_VALUE),
-                        endSeqNum == 0 ? Long.MAX_VALUE : endSeqNum);
+                if (endSeqNum != 0 && endSeqNum < beginSeqNum) {
+                    throw InvalidFieldException.forValue(FIX44Tags.EndSeqNo, "0 or at least BeginSeqNo");
+                }
+                sender.resend(beginSeqNum, endSeqNum == 0 ? Long.MAX_VALUE : endSeqNum);
+                deliveryProbe.onResendRequest();
                 session.send(null);
             }
             case FIX44MsgTypes.SequenceReset -> {
@@ -171,9 +186,9 @@ final class SessionProtocol {
                         fields.getInteger(FIX44Tags.NewSeqNo, session.getNextInboundSeqNum(), Long.MAX_VALUE));
                 session.send(null);
             }
-            case FIX44MsgTypes.Logon -> onRepeatedLogon(Logon.parse(fields));
+            case FIX44MsgTypes.Logon -> onRepeatedLogon(Logon.parse(fields, refusedTag));
             case FIX44MsgTypes.Logout -> logOut("at the member's request");
-            default -> onApplicationMessage(msgType, fields, msgSeqNum);
+            default -> onApplicationMessage(msgType, fields, msgSeqNum, refusedTag);
         }
     }
 
@@ -184,38 +199,43 @@ final class SessionProtocol {
         onLogon(logon);
     }
 
-    private void onApplicationMessage(char msgType, Fields fields, long msgSeqNum) {
+    private void onApplicationMessage(char msgType, Fields fields, long msgSeqNum, int refusedTag) {
         if (!RequestParser.isRequest(msgType)) {
             session.send(SessionMessages.createBusinessReject(
                     msgSeqNum,
-                    fields.getMsgType(),
+                    fields.getMsgTypeText(),
                     BusinessRejectReasonValues.UnsupportedMessageType,
                     "the supported application messages are D, F, G, H and q"));
         } else if (!account.protocol().isTrading()) {
             session.send(SessionMessages.createBusinessReject(
                     msgSeqNum,
-                    fields.getMsgType(),
+                    fields.getMsgTypeText(),
                     BusinessRejectReasonValues.NotAuthorized,
                     "a drop copy may not send requests"));
         } else {
-            if (fields.isSet(FIX44Tags.PossDupFlag)) {
-                long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
-                Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
-            }
-            batchIndex = transport.getArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
-            batchArrivalNs = transport.getArrivalNs();
-            boolean busy =
-                    (msgType == FIX44MsgTypes.NewOrderSingle || msgType == FIX44MsgTypes.OrderCancelReplaceRequest)
-                            && isBusy();
-            server.getInputs()
-                    .appendInput(server.getRequestParser().parse(msgType, fields, account.session(), msgSeqNum, busy));
-            server.getAdmission().onRequestAppended(batchArrivalNs);
-            server.getCounters().busyCount += busy ? 1 : 0;
+            journalRequest(fields, refusedTag);
         }
     }
 
-    private boolean isBusy() {
-        return !session.getLink().isLoggedIn() || server.getAdmission().refusesOrder(batchArrivalNs, batchIndex);
+    private void journalRequest(Fields fields, int refusedTag) {
+        if (fields.isSet(FIX44Tags.PossDupFlag)) {
+            long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
+            Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
+        }
+        batchIndex = transport.getArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
+        batchArrivalNs = transport.getArrivalNs();
+        if (server.getLimits().exceedsMemoryShare(account.session())) {
+            session.restrictToCancels();
+        }
+        DirectBuffer input =
+                server.getRequestParser().parse(fields, account.session(), refusedTag, isBusy(fields), logonTimeMs);
+        server.getInputs().appendInput(input);
+        server.getAdmission().onRequestAppended(batchArrivalNs);
+    }
+
+    private boolean isBusy(Fields fields) {
+        return RequestParser.isOrder(fields.getMsgType())
+                && (!session.getLink().isLoggedIn() || server.getAdmission().refusesOrder(batchArrivalNs, batchIndex));
     }
 
     private void requestMissingMessages() {
@@ -230,9 +250,8 @@ final class SessionProtocol {
      */
     private void updateReading() {
         heartbeats.onReceive();
-        SessionState state = server.getReplica().getStateMachine().findSession(account.session());
         boolean hasCapacity = server.getInputs().getBacklogBytes() <= InputWriter.MAX_BACKLOG_BYTES
-                && (state == null || state.getPendingRequestCount() <= MAX_PENDING_REQUEST_COUNT);
+                && !server.getLimits().exceedsPendingRequestShare(account.session());
         transport.setReadEnabled(hasCapacity);
         if (!hasCapacity && !transport.isClosed()) {
             readTimer.schedule(READ_PAUSE_NS);

@@ -2,21 +2,21 @@ package com.wakefield.wex.fix.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.wakefield.wex.config.Account;
-import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.MessageFormatter;
 import com.wakefield.wex.fix.message.MessageReader;
+import com.wakefield.wex.fix.message.MessageValidator;
 import com.wakefield.wex.fix.message.RequestParser;
+import com.wakefield.wex.fix.state.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +25,6 @@ import java.util.Set;
 import javax.net.ssl.SSLContext;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /** Serves a shard's FIX sessions while this node is the primary of one epoch. */
 public final class SessionServer implements FixState.Listener, AutoCloseable {
@@ -33,7 +32,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final Replica<FixState> replica;
     private final FixState state;
     private final InputWriter inputs;
-    private final SaveLatency saveLatency;
+    private final ShardLimits limits;
     private final AdmissionControl admission;
     private final FixCounters counters;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
@@ -41,31 +40,38 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final UnauthenticatedConnections<FixConnection> unauthenticated =
             new UnauthenticatedConnections<>(FixConnection::disconnect);
     private final ArrayDeque<MessageSender> scheduledSenders = new ArrayDeque<>();
-    // A session and a request ID for each order. Inputs cannot be appended while an entry is being applied.
+    // The session, request ID and wait of each order. Inputs cannot be appended while an entry is being applied.
     private final LongArrayQueue expiredOrders = new LongArrayQueue();
     // All connections share the codecs, which keeps their buffers in the processor's cache.
     private final MessageFormatter formatter;
-    private final RequestParser requestParser = new RequestParser();
-    private final Fields fields = new Fields();
-    private final MessageReader reader = new MessageReader(this::dispatchMessage);
-    private @Nullable FixConnection readingConnection;
+    private final RequestParser requestParser;
+    private final MessageValidator validator = new MessageValidator();
+    private final MessageReader reader = new MessageReader();
     private FixDirectory directory;
 
     /** Call this on becoming the serving primary, when every entry is applied. Starts {@code day} if it is new. */
     public SessionServer(
-            EventLoop loop, Replica<FixState> replica, FixDirectory directory, FixState.Day day, FixCounters counters) {
+            EventLoop loop,
+            Replica<FixState> replica,
+            FixDirectory directory,
+            FixState.Day day,
+            long maxStateBytes,
+            FixCounters counters) {
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
         this.inputs = new InputWriter(replica);
-        this.saveLatency = new SaveLatency(replica);
-        this.admission = new AdmissionControl(loop, saveLatency);
+        this.limits = new ShardLimits(state, maxStateBytes);
+        this.admission = new AdmissionControl(loop, replica);
+        this.requestParser = new RequestParser(day.tradingDay());
         this.directory = directory;
         this.counters = counters;
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
         if (state.getDay().tradingDay() == 0) {
             inputs.appendStartDay(day, loop.getRandom().nextLong());
+        } else if (state.getFormat() != FixFormat.CURRENT) {
+            inputs.appendUpgrade();
         }
         resumeSessions();
     }
@@ -85,9 +91,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     /** Sends the messages of the entries that were just applied, and returns a work count. */
     public int doWork(long nowNs) {
-        saveLatency.poll(nowNs);
+        admission.poll(nowNs);
         while (!expiredOrders.isEmpty()) {
-            inputs.appendBusyReport((int) expiredOrders.pollLong(), expiredOrders.pollLong());
+            inputs.appendBusyReport(
+                    (int) expiredOrders.pollLong(), expiredOrders.pollLong(), (int) expiredOrders.pollLong());
         }
         int senderCount = scheduledSenders.size();
         for (int count = 0; count < senderCount; count++) {
@@ -98,7 +105,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     /** Returns whether a backup is about to acknowledge an entry. */
     public boolean isAckImminent() {
-        return saveLatency.isAckImminent();
+        return admission.isAckImminent();
     }
 
     /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */
@@ -110,10 +117,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
-    public void onLogon(SessionState session, long msgSeqNum) {
+    public void onLogonReply(SessionState session, long msgSeqNum) {
         ActiveSession active = sessions.get(session.getSession());
         if (active != null) {
-            active.onLogonApplied(msgSeqNum);
+            active.onLogonReplyApplied(msgSeqNum);
         }
     }
 
@@ -131,15 +138,22 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
-    public void onRequest(SessionState session, RequestDecoder request) {
+    public void onRequest(SessionState session, RequestDecoder request, int firstLoginNumber) {
         ActiveSession active = sessions.get(session.getSession());
-        if (!Requests.isCancel(request.action()) && !admission.admitSavedOrder()) {
+        long queuedNs = Requests.isCancel(request.action()) ? 0 : admission.measureSavedOrder();
+        int queuedUs = Requests.toQueuedUs(queuedNs);
+        if (queuedNs > QueueDelayController.MAX_QUEUED_NS) {
             expiredOrders.addLong(session.getSession());
             expiredOrders.addLong(request.requestId());
-            counters.busyCount++;
+            expiredOrders.addLong(queuedUs);
         } else if (active != null) {
-            active.getLink().send(request);
+            active.getLink().send(request, firstLoginNumber, queuedUs);
         }
+    }
+
+    @Override
+    public void onBusyReply() {
+        counters.busyCount++;
     }
 
     @Override
@@ -160,12 +174,6 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     void removeConnection(FixConnection connection) {
         connections.remove(connection);
         unauthenticated.remove(connection);
-    }
-
-    /** Passes each complete message of {@code input} to {@code connection}. */
-    void readMessages(FixConnection connection, ByteBuffer input) {
-        readingConnection = connection;
-        reader.read(input);
     }
 
     void schedule(MessageSender sender) {
@@ -209,9 +217,16 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         return requestParser;
     }
 
-    private void dispatchMessage(FIXMessage message) {
-        counters.receivedCount++;
-        requireNonNull(readingConnection).onMessage(fields.wrap(message));
+    MessageReader getReader() {
+        return reader;
+    }
+
+    MessageValidator getValidator() {
+        return validator;
+    }
+
+    ShardLimits getLimits() {
+        return limits;
     }
 
     /** Creates missing sessions, and activates those that have logged on today, whose orders may still trade. */

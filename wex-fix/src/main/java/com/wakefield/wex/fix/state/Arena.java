@@ -27,9 +27,11 @@ final class Arena implements AutoCloseable {
     private final List<UnsafeBuffer> chunks = new ArrayList<>();
     private final Long2LongHashMap freeListsByLength = new Long2LongHashMap(NULL);
     private long endAddress = Long.BYTES;
+    private long netAllocatedBytes;
 
     /** Returns the address of {@code length} zeroed bytes. */
     long allocate(int length) {
+        netAllocatedBytes += length;
         long address = freeListsByLength.remove(length);
         if (address == NULL) {
             return extend(BitUtil.align(length, Long.BYTES));
@@ -42,6 +44,7 @@ final class Arena implements AutoCloseable {
     }
 
     void free(long address, int length) {
+        netAllocatedBytes -= length;
         putLong(address, freeListsByLength.put(length, address));
     }
 
@@ -64,6 +67,11 @@ final class Arena implements AutoCloseable {
 
     long getUsedBytes() {
         return endAddress;
+    }
+
+    /** Returns the bytes that this instance has allocated, less those that it has freed. */
+    long getNetAllocatedBytes() {
+        return netAllocatedBytes;
     }
 
     /** Thread-safe. */

@@ -4,92 +4,137 @@ import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The ClOrdIDs that a session has used today, as 64-bit fingerprints. Equal IDs have equal fingerprints, so no repeat
- * is ever missed. A collision can only refuse a new ID.
+ * An exact set of ClOrdIDs. Most members end their IDs with a counter, so the IDs that differ only in 64 consecutive
+ * counter values share one <i>group</i> record:
  *
- * <p>Most members end their IDs with a counter. The fingerprints of 64 consecutive counter values form a <i>group</i>
- * that differs only in the low six bits, and a group that is being filled is stored as one bitmap.
+ * <pre>
+ * offset  size  field
+ *      0     8  one bit for each ID of the group that is in the set
+ *      8     1  length of the IDs
+ *      9     1  length of their prefix, which precedes the counter
+ *     10     4  counter divided by 64
+ *     14     n  prefix, padded with zeros to a multiple of 8 bytes
+ * </pre>
+ *
+ * <p>The other methods act on the ID of the last {@link #select}.
  */
 final class ClOrdIdSet {
-    private static final int MAX_COUNTER_DIGITS = 9;
-    private static final int GROUP_MASK = Long.SIZE - 1;
-    /** Enough for a member that alternates between a few dozen prefixes. */
-    private static final int RECENT_GROUP_COUNT = 64;
+    /** No ID has this key. */
+    static final long NO_KEY = 0;
 
-    private final LongTable fingerprints;
-    private final LongTable bitmapsByGroup;
-    // Chooses between the two tables and so never affects a result. A snapshot can leave it out.
-    private final long[] recentGroups = new long[RECENT_GROUP_COUNT];
+    private static final int MAX_COUNTER_DIGITS = 9;
+    private static final int NAME_OFFSET = Long.BYTES;
+    private static final int PREFIX_OFFSET_IN_NAME = 2 + Integer.BYTES;
+
+    private final Arena arena;
+    private final long hashSeed;
+    /** A group whose hash is taken has the next free odd number as its key. */
+    private final LongTable addressesByHash;
+
+    // The selected ID: its group's record without the bitmap, and where that is or belongs.
+    private final UnsafeBuffer name =
+            new UnsafeBuffer(new byte[PREFIX_OFFSET_IN_NAME + FixOrderDecoder.clOrdIdLength() + Long.BYTES]);
+    private int nameLength;
+    private int bitIndex;
+    private long groupHash;
+    private long groupAddress;
     private int size;
 
     ClOrdIdSet(Arena arena, long hashSeed) {
-        fingerprints = LongTable.createSet(arena, hashSeed);
-        bitmapsByGroup = LongTable.createMap(arena, hashSeed);
-    }
-
-    /** Returns the non-zero fingerprint of the NUL-padded ClOrdID at {@code offset}. */
-    static long computeFingerprint(DirectBuffer buffer, int offset) {
-        int end = offset + FixOrderDecoder.clOrdIdLength();
-        while (end > offset && buffer.getByte(end - 1) == 0) {
-            end--;
-        }
-        int counterStart = end;
-        while (counterStart > Math.max(offset, end - MAX_COUNTER_DIGITS)
-                && AsciiEncoding.isDigit(buffer.getByte(counterStart - 1))) {
-            counterStart--;
-        }
-        int counter = counterStart == end ? 0 : buffer.parseNaturalIntAscii(counterStart, end - counterStart);
-        long hash = LongTable.mixBits(((long) (counter / Long.SIZE) << Byte.SIZE) + (end - offset));
-        for (int wordStart = offset; wordStart < counterStart; wordStart += Long.BYTES) {
-            long word = 0;
-            for (int index = wordStart; index < Math.min(wordStart + Long.BYTES, counterStart); index++) {
-                word = (word << Byte.SIZE) | Byte.toUnsignedLong(buffer.getByte(index));
-            }
-            hash = LongTable.mixBits(hash ^ word);
-        }
-        long fingerprint = (hash & ~GROUP_MASK) | ((hash + counter) & GROUP_MASK);
-        return fingerprint == 0 ? 1 : fingerprint;
+        this.arena = arena;
+        this.hashSeed = hashSeed;
+        this.addressesByHash = LongTable.createMap(arena, hashSeed);
     }
 
     int size() {
         return size;
     }
 
-    boolean contains(long fingerprint) {
-        return (bitmapsByGroup.get(fingerprint | GROUP_MASK) & getBit(fingerprint)) != 0
-                || fingerprints.contains(fingerprint);
+    /** Looks up the NUL-padded ClOrdID at {@code offset}. */
+    void select(DirectBuffer buffer, int offset) {
+        encodeName(buffer, offset);
+        long hash = hashSeed;
+        for (int wordOffset = 0; wordOffset < nameLength; wordOffset += Long.BYTES) {
+            hash = LongTable.mixBits(hash ^ name.getLong(wordOffset));
+        }
+        groupHash = hash | 1;
+        groupAddress = addressesByHash.get(groupHash);
+        while (groupAddress != Arena.NULL && !hasSelectedName(groupAddress)) {
+            groupHash += 2;
+            groupAddress = addressesByHash.get(groupHash);
+        }
     }
 
-    /** Adds a fingerprint that the set does not contain. */
-    void add(long fingerprint) {
-        long group = fingerprint | GROUP_MASK;
-        int recentIndex = Math.floorMod(group >>> Integer.SIZE, RECENT_GROUP_COUNT);
-        if (recentGroups[recentIndex] == group) {
-            bitmapsByGroup.put(group, bitmapsByGroup.get(group) | getBit(fingerprint));
-        } else {
-            recentGroups[recentIndex] = group;
-            fingerprints.add(fingerprint);
-        }
+    boolean containsSelected() {
+        return groupAddress != Arena.NULL && (arena.getLong(groupAddress) & (1L << bitIndex)) != 0;
+    }
+
+    /** Adds the selected ID, which the set must not contain. */
+    void addSelected() {
+        createKey();
+        arena.putLong(groupAddress, arena.getLong(groupAddress) | (1L << bitIndex));
         size++;
+    }
+
+    /** Returns a number that stands for the selected ID alone, or {@link #NO_KEY} if it has none yet. */
+    long findKey() {
+        return groupAddress == Arena.NULL ? NO_KEY : groupAddress * Long.SIZE + bitIndex;
+    }
+
+    /** Like {@link #findKey}, but assigns a key if necessary. That does not add the ID. */
+    long createKey() {
+        if (groupAddress == Arena.NULL) {
+            groupAddress = arena.allocate(NAME_OFFSET + nameLength);
+            arena.getBuffer(groupAddress).putBytes(Arena.getOffset(groupAddress) + NAME_OFFSET, name, 0, nameLength);
+            addressesByHash.put(groupHash, groupAddress);
+        }
+        return findKey();
     }
 
     void writeTo(DataOutput output) throws IOException {
         output.writeInt(size);
-        fingerprints.writeTo(output);
-        bitmapsByGroup.writeTo(output);
+        addressesByHash.writeTo(output);
     }
 
     void readFrom(DataInput input) throws IOException {
         size = input.readInt();
-        fingerprints.readFrom(input);
-        bitmapsByGroup.readFrom(input);
+        addressesByHash.readFrom(input);
     }
 
-    private static long getBit(long fingerprint) {
-        return 1L << (fingerprint & GROUP_MASK);
+    private void encodeName(DirectBuffer buffer, int offset) {
+        int length = FixOrderDecoder.clOrdIdLength();
+        while (length > 0 && buffer.getByte(offset + length - 1) == 0) {
+            length--;
+        }
+        int prefixLength = length;
+        while (prefixLength > Math.max(0, length - MAX_COUNTER_DIGITS)
+                && AsciiEncoding.isDigit(buffer.getByte(offset + prefixLength - 1))) {
+            prefixLength--;
+        }
+        int counter =
+                prefixLength == length ? 0 : buffer.parseNaturalIntAscii(offset + prefixLength, length - prefixLength);
+        Arrays.fill(name.byteArray(), (byte) 0);
+        name.putByte(0, (byte) length);
+        name.putByte(1, (byte) prefixLength);
+        name.putInt(2, counter / Long.SIZE);
+        buffer.getBytes(offset, name.byteArray(), PREFIX_OFFSET_IN_NAME, prefixLength);
+        nameLength = (PREFIX_OFFSET_IN_NAME + prefixLength + Long.BYTES - 1) & -Long.BYTES;
+        bitIndex = counter % Long.SIZE;
+    }
+
+    /** The first word holds the lengths, so this reads nothing past a shorter record. */
+    private boolean hasSelectedName(long address) {
+        for (int wordOffset = 0; wordOffset < nameLength; wordOffset += Long.BYTES) {
+            if (arena.getLong(address + NAME_OFFSET + wordOffset) != name.getLong(wordOffset)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

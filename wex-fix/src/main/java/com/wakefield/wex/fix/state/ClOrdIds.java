@@ -6,19 +6,11 @@ import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import org.agrona.DirectBuffer;
 
-/** Copies and fingerprints the ClOrdID fields of inputs, orders and messages. */
+/** Locates and copies the ClOrdID fields of inputs, orders and messages. */
 final class ClOrdIds {
     private static final int LENGTH = FixOrderDecoder.clOrdIdLength();
 
     private ClOrdIds() {}
-
-    static long computeFingerprint(FixRequestInputDecoder input) {
-        return ClOrdIdSet.computeFingerprint(input.buffer(), getOffset(input));
-    }
-
-    static long computeTargetFingerprint(FixRequestInputDecoder input) {
-        return ClOrdIdSet.computeFingerprint(input.buffer(), getTargetOffset(input));
-    }
 
     static void copyId(FixRequestInputDecoder source, FixOrderEncoder order) {
         setClOrdId(order, source.buffer(), getOffset(source));
@@ -40,11 +32,11 @@ final class ClOrdIds {
         setOrigClOrdId(message, source.buffer(), getTargetOffset(source));
     }
 
-    private static int getOffset(FixRequestInputDecoder input) {
+    static int getOffset(FixRequestInputDecoder input) {
         return input.offset() + FixRequestInputDecoder.clOrdIdEncodingOffset();
     }
 
-    private static int getTargetOffset(FixRequestInputDecoder input) {
+    static int getTargetOffset(FixRequestInputDecoder input) {
         return input.offset() + FixRequestInputDecoder.targetClOrdIdEncodingOffset();
     }
 

@@ -4,24 +4,27 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.FixAccountInputDecoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
+import com.wakefield.wex.protocol.codec.FixConfirmationInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import com.wakefield.wex.protocol.codec.FixRestrictInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputDecoder;
+import com.wakefield.wex.protocol.codec.FixUpgradeInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.StateMachine;
-import com.wakefield.wex.replication.log.FormatVersions;
 import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -29,6 +32,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +40,13 @@ import org.jspecify.annotations.Nullable;
  * Sequence numbers, native IDs and every message to a member are derived from that, so they are the same on each node.
  */
 public final class FixState implements StateMachine {
-    /** The version of the journal's meaning, of the stored messages and of the snapshot. */
-    public static final int FORMAT_VERSION = 2;
-
     /** The listener of a node that serves no sessions. */
     public static final Listener NO_LISTENER = new Listener() {};
 
     /** Receives the effects of applied inputs. It must not append inputs during a call. */
     public interface Listener {
-        /** {@code session} is about to store the reply to a Logon as {@code msgSeqNum}. */
-        default void onLogon(SessionState session, long msgSeqNum) {}
+        /** {@code session} is about to store the reply to a Logon, which may be a Logout, as {@code msgSeqNum}. */
+        default void onLogonReply(SessionState session, long msgSeqNum) {}
 
         /** {@code session} has stored a message. */
         default void onMessage(SessionState session) {}
@@ -53,8 +54,11 @@ public final class FixState implements StateMachine {
         /** A FixRequestInput is about to be applied. */
         default void onRequestInput() {}
 
-        /** {@code request} has become pending. */
-        default void onRequest(SessionState session, RequestDecoder request) {}
+        /** {@code request} has become pending. {@code firstLoginNumber} is 0 unless it is a mass cancel. */
+        default void onRequest(SessionState session, RequestDecoder request, int firstLoginNumber) {}
+
+        /** A request has been answered with busy. */
+        default void onBusyReply() {}
 
         /** {@code session} has a new native login number. */
         default void onLoginNumber(SessionState session) {}
@@ -76,7 +80,10 @@ public final class FixState implements StateMachine {
     private final FixReportInputDecoder reportInput = new FixReportInputDecoder();
     private final ReportDecoder report = new ReportDecoder();
     private Listener listener = NO_LISTENER;
+    private @Nullable SessionState inputSession;
     private Day day = new Day(0, 0, 0, 0, 0);
+    private FixFormat format = FixFormat.CURRENT;
+    private int pendingRequestCount;
     private long dayStartNs;
     private long hashSeed;
     private long stateHash;
@@ -89,6 +96,16 @@ public final class FixState implements StateMachine {
     /** Returns the wall clock time at which this shard started its trading day. */
     public long getDayStartNs() {
         return dayStartNs;
+    }
+
+    /** Returns the rules by which the next input is applied. */
+    public FixFormat getFormat() {
+        return format;
+    }
+
+    /** Returns the number of unanswered requests of all sessions. */
+    public int getPendingRequestCount() {
+        return pendingRequestCount;
     }
 
     public @Nullable SessionState findSession(int session) {
@@ -117,7 +134,8 @@ public final class FixState implements StateMachine {
 
     @Override
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeInt(FORMAT_VERSION);
+        output.writeInt(FixFormat.CURRENT.getVersion());
+        output.writeInt(format.getVersion());
         for (int value :
                 new int[] {day.tradingDay, day.shard, day.shardCount, day.partitionCount, day.maxClOrdIdCount}) {
             output.writeInt(value);
@@ -137,15 +155,18 @@ public final class FixState implements StateMachine {
 
     @Override
     public void readSnapshot(DataInput input) throws IOException {
-        FormatVersions.check("the FIX gateway snapshot", input.readInt(), FORMAT_VERSION);
+        FixFormat snapshotFormat = FixFormat.getByVersion("the FIX gateway snapshot", input.readInt());
+        format = snapshotFormat == FixFormat.V2 ? FixFormat.V2 : getJournalFormat(input.readInt());
         day = new Day(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readInt());
         dayStartNs = input.readLong();
         hashSeed = input.readLong();
         stateHash = input.readLong();
         arena.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            addSession(new SessionState.Identity(input.readInt(), input.readLong(), input.readBoolean()), 0)
-                    .readFrom(input);
+            SessionState session =
+                    addSession(new SessionState.Identity(input.readInt(), input.readLong(), input.readBoolean()), 0);
+            session.readFrom(input, snapshotFormat);
+            pendingRequestCount += session.getPendingRequestCount();
         }
     }
 
@@ -163,59 +184,95 @@ public final class FixState implements StateMachine {
     }
 
     private void onInput(long timestampNs, Frame input) {
+        long allocatedBytes = arena.getNetAllocatedBytes();
+        inputSession = null;
+        dispatchInput(timestampNs, input);
+        if (inputSession != null) {
+            inputSession.memoryBytes += arena.getNetAllocatedBytes() - allocatedBytes;
+            pendingRequestCount += inputSession.getPendingRequestCount();
+        }
+    }
+
+    private void dispatchInput(long timestampNs, Frame input) {
         switch (input.getType()) {
             case FixRequestInputDecoder.TEMPLATE_ID ->
-                requests.onRequest(getSession(input.decode(requestInput).session()), requestInput);
+                requests.onRequest(selectSession(input.decode(requestInput).session()), requestInput);
             case FixReportInputDecoder.TEMPLATE_ID ->
                 reports.onReport(
-                        getSession(input.decode(reportInput).session()),
-                        payloadFrame
-                                .wrap(input.getBuffer(), input.getPayloadOffset(reportInput))
-                                .decode(report));
+                        selectSession(input.decode(reportInput).session()),
+                        wrapPayload(input, reportInput).decode(report));
             case FixSessionInputDecoder.TEMPLATE_ID -> onSessionInput(input);
             case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
             case FixCaughtUpInputDecoder.TEMPLATE_ID -> {
                 FixCaughtUpInputDecoder caughtUp = input.decode(new FixCaughtUpInputDecoder());
-                reports.onCaughtUp(getSession(caughtUp.session()), caughtUp.firstRequestId());
+                reports.onCaughtUp(selectSession(caughtUp.session()), caughtUp.firstRequestId());
             }
-            case FixLogoffInputDecoder.TEMPLATE_ID ->
-                getSession(input.decode(new FixLogoffInputDecoder()).session()).gracePeriodStartNs = timestampNs;
+            case FixConfirmationInputDecoder.TEMPLATE_ID -> {
+                FixConfirmationInputDecoder confirmation = input.decode(new FixConfirmationInputDecoder());
+                selectSession(confirmation.session())
+                        .getMessageStore()
+                        .getUnconfirmedReports()
+                        .onConfirmation(confirmation.endPosition());
+            }
+            case FixLogoffInputDecoder.TEMPLATE_ID -> {
+                SessionState session =
+                        selectSession(input.decode(new FixLogoffInputDecoder()).session());
+                session.gracePeriodStartNs = timestampNs;
+                session.getMessageStore().getUnconfirmedReports().onLogoff();
+            }
             case FixDisconnectInputDecoder.TEMPLATE_ID ->
-                requests.cancelAllOrders(
-                        getSession(input.decode(new FixDisconnectInputDecoder()).session()));
+                requests.cancelAllOrders(selectSession(
+                        input.decode(new FixDisconnectInputDecoder()).session()));
+            case FixRestrictInputDecoder.TEMPLATE_ID ->
+                selectSession(input.decode(new FixRestrictInputDecoder()).session()).exceededMemoryShare = true;
             case FixAccountInputDecoder.TEMPLATE_ID ->
                 onAccount(input.decode(new FixAccountInputDecoder()), timestampNs);
             case FixStartDayInputDecoder.TEMPLATE_ID ->
                 onStartDay(input.decode(new FixStartDayInputDecoder()), timestampNs);
+            case FixUpgradeInputDecoder.TEMPLATE_ID ->
+                format = getJournalFormat(
+                        input.decode(new FixUpgradeInputDecoder()).formatVersion());
             default -> throw input.createUnexpectedTypeException();
         }
     }
 
+    private Frame wrapPayload(Frame input, MessageDecoderFlyweight decoder) {
+        return payloadFrame.setVersion(input.getVersion()).wrap(input.getBuffer(), input.getPayloadOffset(decoder));
+    }
+
     private void onSessionInput(Frame frame) {
         FixSessionInputDecoder input = frame.decode(new FixSessionInputDecoder());
-        SessionState session = getSession(input.session());
+        SessionState session = selectSession(input.session());
         session.nextInboundSeqNum = input.nextInboundSeqNum();
         if (frame.getPayloadLength(input) == 0) {
             return;
         }
-        payloadFrame.wrap(frame.getBuffer(), frame.getPayloadOffset(input));
-        FixSessionMessageDecoder message = payloadFrame.decode(new FixSessionMessageDecoder());
+        FixSessionMessageDecoder message = wrapPayload(frame, input).decode(new FixSessionMessageDecoder());
+        MessageStore store = session.getMessageStore();
         if (message.msgType() == FIX44MsgTypes.Logon) {
             boolean resetsSeqNum = Booleans.decode(message.resetSeqNum());
-            listener.onLogon(
-                    session, resetsSeqNum ? 1 : session.getMessageStore().getNextSeqNum());
-            if (resetsSeqNum) {
-                session.getMessageStore().resetSeqNum();
-            }
+            listener.onLogonReply(session, resetsSeqNum ? 1 : store.getNextSeqNum());
+            store.onLogon(resetsSeqNum, format);
             session.cancelOnDisconnectMs = message.cancelOnDisconnectMs();
             session.gracePeriodStartNs = 0;
+        } else if (SessionMessages.isLogonRefusal(message)) {
+            listener.onLogonReply(session, store.getNextSeqNum());
         }
         outbox.send(session, payloadFrame);
     }
 
     private void onLink(FixLinkInputDecoder input) {
-        SessionState session = getSession(input.session());
+        SessionState session = selectSession(input.session());
+        boolean skipsLogins = input.usedLoginNumber() > session.loginNumber;
         session.loginNumber = Math.max(session.loginNumber, input.usedLoginNumber()) + 1;
+        if (skipsLogins) {
+            // The shard has lost its disks. A waiting mass cancel must cover the orders of the logins before that.
+            session.pendingRequests.forEach(pending -> {
+                if (session.pendingRequests.getFirstLoginNumber() != 0) {
+                    session.pendingRequests.setFirstLoginNumber(session.loginNumber);
+                }
+            });
+        }
         listener.onLoginNumber(session);
     }
 
@@ -231,7 +288,7 @@ public final class FixState implements StateMachine {
     }
 
     private void onStartDay(FixStartDayInputDecoder input, long timestampNs) {
-        FormatVersions.check("the FIX gateway journal", input.formatVersion(), FORMAT_VERSION);
+        format = getJournalFormat(input.formatVersion());
         day = new Day(
                 input.tradingDay(), input.shard(), input.shardCount(), input.partitionCount(), input.maxClOrdIdCount());
         dayStartNs = timestampNs;
@@ -257,7 +314,14 @@ public final class FixState implements StateMachine {
         }
     }
 
-    private SessionState getSession(int session) {
-        return requireNonNull(sessionsById.get(session));
+    /** Returns the one session that the current input changes. {@link #onInput} accounts for the change. */
+    private SessionState selectSession(int session) {
+        inputSession = requireNonNull(sessionsById.get(session));
+        pendingRequestCount -= inputSession.getPendingRequestCount();
+        return inputSession;
+    }
+
+    private static FixFormat getJournalFormat(int version) {
+        return FixFormat.getByVersion("the FIX gateway journal", version);
     }
 }

@@ -12,9 +12,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The messages that one session has been sent, by MsgSeqNum. Each takes a slot: its creation time, then its frame. The
- * newest block of slots is in memory. Each full block is one record of the output log, so a resend reads only its own
- * session's data.
+ * The messages that one session has been sent, by an index that no sequence reset restarts. Each takes a slot: its
+ * creation time, then its frame. The newest block of slots is in memory. Each full block is one record of the output
+ * log, so a resend reads only its own session's data.
+ *
+ * <p>MsgSeqNum 1 is the Logon of the last reset. The reports that the reset repeats follow, and then the later indexes.
  */
 public final class MessageStore {
     /** The offset of the frame in a slot. */
@@ -24,68 +26,107 @@ public final class MessageStore {
             + Frame.HEADER_LENGTH
             + Math.max(FixOrderMessageDecoder.BLOCK_LENGTH, FixSessionMessageDecoder.BLOCK_LENGTH);
     private static final int SLOTS_PER_BLOCK = 128;
+    private static final long FIRST_REPEATED_SEQ_NUM = 2;
 
     /** The length of a block, which is the payload of its record. */
     static final int BLOCK_LENGTH = SLOTS_PER_BLOCK * SLOT_LENGTH;
 
     private final UnsafeBuffer openBlock = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
     private final LongTable positionsByBlockNumber;
-    private long nextSeqNum = 1;
+    private final UnconfirmedReports unconfirmedReports;
+    private long firstIndex = 1;
+    private long nextIndex = 1;
 
     MessageStore(Arena arena, long hashSeed) {
         positionsByBlockNumber = LongTable.createMap(arena, hashSeed);
+        unconfirmedReports = new UnconfirmedReports(arena, hashSeed);
     }
 
-    /** Returns the offset of the slot of {@code seqNum} in its block. */
-    static int getSlotOffset(long seqNum) {
-        return (int) (seqNum % SLOTS_PER_BLOCK) * SLOT_LENGTH;
+    /** Returns the offset of the slot of message {@code index} in its block. */
+    static int getSlotOffset(long index) {
+        return (int) (index % SLOTS_PER_BLOCK) * SLOT_LENGTH;
     }
 
-    long getNextSeqNum() {
-        return nextSeqNum;
+    public long getNextSeqNum() {
+        return 1 + nextIndex - firstIndex + unconfirmedReports.getRepeatedCount();
     }
 
-    boolean isInOpenBlock(long seqNum) {
-        return getBlockNumber(seqNum) == getBlockNumber(nextSeqNum);
+    public UnconfirmedReports getUnconfirmedReports() {
+        return unconfirmedReports;
+    }
+
+    long getIndex(long seqNum) {
+        if (isRepeated(seqNum)) {
+            return unconfirmedReports.getRepeatedMessageIndex(seqNum - FIRST_REPEATED_SEQ_NUM);
+        }
+        return seqNum == 1 ? firstIndex : firstIndex + seqNum - 1 - unconfirmedReports.getRepeatedCount();
+    }
+
+    /** Returns whether message {@code seqNum} may have been sent under another number, before a reset. */
+    boolean isPossResend(long seqNum) {
+        return isRepeated(seqNum) && unconfirmedReports.isPossResend(seqNum - FIRST_REPEATED_SEQ_NUM);
+    }
+
+    boolean isInOpenBlock(long index) {
+        return getBlockNumber(index) == getBlockNumber(nextIndex);
     }
 
     DirectBuffer getOpenBlock() {
         return openBlock;
     }
 
-    /** Returns the output log position of the full block that holds {@code seqNum}. */
-    long getBlockPosition(long seqNum) {
-        return positionsByBlockNumber.get(getBlockNumber(seqNum));
+    /** Returns the output log position of the full block that holds message {@code index}. */
+    long getBlockPosition(long index) {
+        return positionsByBlockNumber.get(getBlockNumber(index));
     }
 
-    void append(Frame message, long timestampNs, OutputAppender output, Checksum stateChecksum) {
-        long seqNum = nextSeqNum++;
-        int offset = getSlotOffset(seqNum);
+    /** Returns the index of the message. */
+    long append(Frame message, long timestampNs, OutputAppender output, Checksum stateChecksum) {
+        long index = nextIndex++;
+        int offset = getSlotOffset(index);
         openBlock.putLong(offset, timestampNs);
         openBlock.putBytes(offset + FRAME_OFFSET, message.getBuffer(), message.getOffset(), message.getLength());
         stateChecksum.update(openBlock.byteArray(), offset, SLOT_LENGTH);
-        if (!isInOpenBlock(seqNum)) {
-            positionsByBlockNumber.put(getBlockNumber(seqNum), output.append(openBlock, 0, BLOCK_LENGTH));
+        if (!isInOpenBlock(index)) {
+            positionsByBlockNumber.put(getBlockNumber(index), output.append(openBlock, 0, BLOCK_LENGTH));
+        }
+        return index;
+    }
+
+    /** Call this just before appending the reply to a Logon. */
+    void onLogon(boolean resetsSeqNum, FixFormat format) {
+        if (format == FixFormat.V2) {
+            nextIndex = resetsSeqNum ? 1 : nextIndex;
+        } else {
+            firstIndex = resetsSeqNum ? nextIndex : firstIndex;
+            unconfirmedReports.onLogon(resetsSeqNum);
         }
     }
 
-    void resetSeqNum() {
-        nextSeqNum = 1;
-    }
-
     void writeTo(DataOutput output) throws IOException {
-        output.writeLong(nextSeqNum);
+        output.writeLong(nextIndex);
         output.write(openBlock.byteArray());
         positionsByBlockNumber.writeTo(output);
+        output.writeLong(firstIndex);
+        unconfirmedReports.writeTo(output);
     }
 
-    void readFrom(DataInput input) throws IOException {
-        nextSeqNum = input.readLong();
+    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
+        nextIndex = input.readLong();
         input.readFully(openBlock.byteArray());
         positionsByBlockNumber.readFrom(input);
+        if (snapshotFormat != FixFormat.V2) {
+            firstIndex = input.readLong();
+            unconfirmedReports.readFrom(input);
+        }
     }
 
-    private static long getBlockNumber(long seqNum) {
-        return seqNum / SLOTS_PER_BLOCK + 1;
+    private boolean isRepeated(long seqNum) {
+        return seqNum >= FIRST_REPEATED_SEQ_NUM
+                && seqNum < FIRST_REPEATED_SEQ_NUM + unconfirmedReports.getRepeatedCount();
+    }
+
+    private static long getBlockNumber(long index) {
+        return index / SLOTS_PER_BLOCK + 1;
     }
 }

@@ -1,7 +1,6 @@
 package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -14,18 +13,18 @@ import org.jspecify.annotations.Nullable;
  * each ClOrdID that has been given to it: its <i>aliases</i>. A returned {@link Order} is valid until the next call.
  */
 final class OrderTable {
-    private static final int FIRST_ALIAS_OFFSET = BitUtil.align(FixOrderDecoder.ENCODED_LENGTH, Long.BYTES);
+    private static final int FIRST_ALIAS_OFFSET = BitUtil.align(Order.LENGTH, Long.BYTES);
     private static final int NEXT_CLOSED_OFFSET = FIRST_ALIAS_OFFSET + Long.BYTES;
     private static final int ACCEPTANCE_SEQUENCE_OFFSET = NEXT_CLOSED_OFFSET + Long.BYTES;
     private static final int ORDER_LENGTH = ACCEPTANCE_SEQUENCE_OFFSET + Long.BYTES;
-    // An alias is a fingerprint and the address of the order's next alias.
+    // An alias is a ClOrdID's key and the address of the order's next alias.
     private static final int NEXT_ALIAS_OFFSET = Long.BYTES;
     private static final int ALIAS_LENGTH = 2 * Long.BYTES;
 
     private final Arena arena;
     private final int maxClosedCount;
     private final LongTable addressesByFirstOrderId;
-    private final LongTable addressesByFingerprint;
+    private final LongTable addressesByAlias;
     private final Order order = new Order();
     private long oldestClosedAddress;
     private long newestClosedAddress;
@@ -35,7 +34,7 @@ final class OrderTable {
         this.arena = arena;
         this.maxClosedCount = maxClosedCount;
         this.addressesByFirstOrderId = LongTable.createMap(arena, hashSeed);
-        this.addressesByFingerprint = LongTable.createMap(arena, hashSeed);
+        this.addressesByAlias = LongTable.createMap(arena, hashSeed);
     }
 
     /** Adds an order whose other fields are 0. {@code firstOrderId} is 0 for an order that is not forwarded. */
@@ -50,11 +49,11 @@ final class OrderTable {
         return order;
     }
 
-    void addAlias(Order target, long fingerprint) {
-        if (!addressesByFingerprint.contains(fingerprint)) {
-            addressesByFingerprint.put(fingerprint, target.getAddress());
+    void addAlias(Order target, long key) {
+        if (key != ClOrdIdSet.NO_KEY && !addressesByAlias.contains(key)) {
+            addressesByAlias.put(key, target.getAddress());
             long alias = arena.allocate(ALIAS_LENGTH);
-            arena.putLong(alias, fingerprint);
+            arena.putLong(alias, key);
             arena.putLong(alias + NEXT_ALIAS_OFFSET, arena.getLong(target.getAddress() + FIRST_ALIAS_OFFSET));
             arena.putLong(target.getAddress() + FIRST_ALIAS_OFFSET, alias);
         }
@@ -66,8 +65,8 @@ final class OrderTable {
     }
 
     @Nullable
-    Order findByFingerprint(long fingerprint) {
-        return wrapUnlessNull(addressesByFingerprint.get(fingerprint));
+    Order findByAlias(long key) {
+        return wrapUnlessNull(addressesByAlias.get(key));
     }
 
     void setAcceptanceSequence(Order accepted, long reportSequence) {
@@ -106,7 +105,7 @@ final class OrderTable {
 
     void writeTo(DataOutput output) throws IOException {
         addressesByFirstOrderId.writeTo(output);
-        addressesByFingerprint.writeTo(output);
+        addressesByAlias.writeTo(output);
         output.writeLong(oldestClosedAddress);
         output.writeLong(newestClosedAddress);
         output.writeInt(closedCount);
@@ -114,7 +113,7 @@ final class OrderTable {
 
     void readFrom(DataInput input) throws IOException {
         addressesByFirstOrderId.readFrom(input);
-        addressesByFingerprint.readFrom(input);
+        addressesByAlias.readFrom(input);
         oldestClosedAddress = input.readLong();
         newestClosedAddress = input.readLong();
         closedCount = input.readInt();
@@ -131,7 +130,7 @@ final class OrderTable {
         long alias = arena.getLong(address + FIRST_ALIAS_OFFSET);
         while (alias != Arena.NULL) {
             long nextAlias = arena.getLong(alias + NEXT_ALIAS_OFFSET);
-            addressesByFingerprint.remove(arena.getLong(alias));
+            addressesByAlias.remove(arena.getLong(alias));
             arena.free(alias, ALIAS_LENGTH);
             alias = nextAlias;
         }

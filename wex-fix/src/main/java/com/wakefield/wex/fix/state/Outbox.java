@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
@@ -21,6 +22,7 @@ final class Outbox {
     private final CRC32C entryChecksum = new CRC32C();
     private @Nullable OutputAppender output;
     private long timestampNs;
+    private boolean isFill;
 
     Outbox(FixState state) {
         this.state = state;
@@ -40,6 +42,7 @@ final class Outbox {
     /** Starts an order message whose other fields are 0. Finish it with {@link #sendOrderMessage}. */
     FixOrderMessageEncoder startOrderMessage(char msgType, char subtype) {
         buffer.setMemory(Frame.HEADER_LENGTH, FixOrderMessageEncoder.BLOCK_LENGTH, (byte) 0);
+        isFill = msgType == FIX44MsgTypes.ExecutionReport && subtype == ExecTypeValues.Trade;
         return message.msgType((byte) msgType).subtype((byte) subtype).transactNs(timestampNs);
     }
 
@@ -49,15 +52,25 @@ final class Outbox {
     }
 
     void sendOrderMessage(SessionState session) {
-        // A drop copy gets reports before its first Logon. It may skip MsgSeqNum 1, which a refused Logon's Logout has.
+        // A drop copy gets reports before its first Logon. They start at MsgSeqNum 2, as after a Logon.
         if (session.getMessageStore().getNextSeqNum() == 1) {
             send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
         }
-        send(session, frame);
+        sendReport(session, frame, isFill);
     }
 
-    void send(SessionState session, Frame sentMessage) {
-        session.getMessageStore().append(sentMessage, timestampNs, requireNonNull(output), entryChecksum);
+    /** Sends a message that a sequence reset repeats if it {@code concernsFills} or the member is logged off. */
+    void sendReport(SessionState session, Frame report, boolean concernsFills) {
+        long index = send(session, report);
+        if (state.getFormat() != FixFormat.V2) {
+            session.getMessageStore().getUnconfirmedReports().onReport(index, concernsFills);
+        }
+    }
+
+    /** Returns the message's index in the session's store. */
+    long send(SessionState session, Frame sentMessage) {
+        long index = session.getMessageStore().append(sentMessage, timestampNs, requireNonNull(output), entryChecksum);
         state.getListener().onMessage(session);
+        return index;
     }
 }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
@@ -14,26 +16,51 @@ import org.jspecify.annotations.Nullable;
 /**
  * The native requests of one session that have no answer yet. Each is a copy of its FixRequestInput, with the native
  * IDs filled in. A returned request is valid until the next call, and is the one that the other methods act on.
+ *
+ * <p>A request also holds the duplicates of its ClOrdID that have arrived meanwhile, so that they are answered after
+ * it.
  */
 final class PendingRequests {
-    private static final int ANSWER_COUNT_OFFSET = BitUtil.align(FixRequestInputDecoder.BLOCK_LENGTH, Long.BYTES);
+    /** The later fields of an input matter only when it is applied. */
+    private static final int INPUT_LENGTH = FixRequestInputDecoder.memberTimeMsEncodingOffset();
+
+    private static final int ANSWER_COUNT_OFFSET = BitUtil.align(INPUT_LENGTH, Long.BYTES);
     private static final int CANCELED_COUNT_OFFSET = ANSWER_COUNT_OFFSET + Long.BYTES;
-    private static final int RECORD_LENGTH = CANCELED_COUNT_OFFSET + Long.BYTES;
+    private static final int V2_RECORD_LENGTH = CANCELED_COUNT_OFFSET + Long.BYTES;
+    private static final int CL_ORD_ID_KEY_OFFSET = V2_RECORD_LENGTH;
+    private static final int NEXT_DUPLICATE_OFFSET = CL_ORD_ID_KEY_OFFSET + Long.BYTES;
+    private static final int MASS_CANCEL_OFFSET = NEXT_DUPLICATE_OFFSET + Long.BYTES;
+    private static final int RECORD_LENGTH = MASS_CANCEL_OFFSET + Long.BYTES;
+
+    // A mass cancel has a second record: its first login number, then a bit for each partition that has answered.
+    private static final int ANSWER_BITS_OFFSET = Long.BYTES;
+    private static final int MASS_CANCEL_LENGTH =
+            ANSWER_BITS_OFFSET + BitUtil.align(MarketRules.MAX_PARTITION_COUNT, Long.SIZE) / Byte.SIZE;
 
     private final Arena arena;
     private final LongTable addressesByRequestId;
+    /** The end of each request's list of duplicates, which is the request itself while there are none. */
+    private final LongTable lastAddressesByClOrdIdKey;
+
     private final FixRequestInputDecoder decoder = new FixRequestInputDecoder();
     private final FixRequestInputEncoder encoder = new FixRequestInputEncoder();
     private long selectedAddress;
     private long nextRequestId;
     private int size;
 
+    /** Answers the duplicates of a request. */
+    interface DuplicateHandler {
+        void onDuplicate(SessionState session, FixRequestInputDecoder duplicate);
+    }
+
     PendingRequests(Arena arena, long hashSeed, long firstRequestId) {
         this.arena = arena;
         this.addressesByRequestId = LongTable.createMap(arena, hashSeed);
+        this.lastAddressesByClOrdIdKey = LongTable.createMap(arena, hashSeed);
         this.nextRequestId = firstRequestId;
     }
 
+    /** Returns the number of requests and duplicates. */
     int size() {
         return size;
     }
@@ -43,20 +70,33 @@ final class PendingRequests {
     }
 
     /** Adds {@code input} under the next request ID, which is also its order ID unless it is a cancel. */
-    RequestDecoder add(FixRequestInputDecoder input, long firstOrderId, long symbol) {
+    RequestDecoder add(FixRequestInputDecoder input, long clOrdIdKey, long firstOrderId, long symbol) {
         long requestId = nextRequestId++;
-        long address = arena.allocate(RECORD_LENGTH);
+        long address = copyInput(input);
         addressesByRequestId.put(requestId, address);
-        size++;
-        encoder.wrap(arena.getBuffer(address), Arena.getOffset(address));
-        encoder.buffer()
-                .putBytes(encoder.offset(), input.buffer(), input.offset(), FixRequestInputDecoder.BLOCK_LENGTH);
-        encoder.request()
+        if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
+            arena.putLong(address + CL_ORD_ID_KEY_OFFSET, clOrdIdKey);
+            lastAddressesByClOrdIdKey.put(clOrdIdKey, address);
+        }
+        encoder.wrap(arena.getBuffer(address), Arena.getOffset(address))
+                .request()
                 .requestId(requestId)
                 .orderId(input.request().action() == Action.CANCEL ? 0 : requestId)
                 .firstOrderId(firstOrderId)
                 .symbol(symbol);
         return select(address).request();
+    }
+
+    /** Queues {@code duplicate} behind the request with {@code clOrdIdKey}. Returns false if that is not pending. */
+    boolean tryAddDuplicate(long clOrdIdKey, FixRequestInputDecoder duplicate) {
+        long lastAddress = lastAddressesByClOrdIdKey.get(clOrdIdKey);
+        if (lastAddress == Arena.NULL) {
+            return false;
+        }
+        long address = copyInput(duplicate);
+        arena.putLong(lastAddress + NEXT_DUPLICATE_OFFSET, address);
+        lastAddressesByClOrdIdKey.put(clOrdIdKey, address);
+        return true;
     }
 
     @Nullable
@@ -72,10 +112,23 @@ final class PendingRequests {
         }
     }
 
-    /** Counts one partition's answer to a mass cancel, and returns how many partitions have answered. */
-    long addMassCancelAnswer(int canceledCount) {
+    /** Returns the login that a mass cancel names, or 0. */
+    int getFirstLoginNumber() {
+        long address = arena.getLong(selectedAddress + MASS_CANCEL_OFFSET);
+        return address == Arena.NULL ? 0 : (int) arena.getLong(address);
+    }
+
+    void setFirstLoginNumber(int loginNumber) {
+        if (arena.getLong(selectedAddress + MASS_CANCEL_OFFSET) == Arena.NULL) {
+            arena.putLong(selectedAddress + MASS_CANCEL_OFFSET, arena.allocate(MASS_CANCEL_LENGTH));
+        }
+        arena.putLong(arena.getLong(selectedAddress + MASS_CANCEL_OFFSET), loginNumber);
+    }
+
+    /** Counts an answer to a mass cancel, and returns how many partitions have answered. */
+    long addMassCancelAnswer(int partition, int canceledCount) {
         arena.putLong(selectedAddress + CANCELED_COUNT_OFFSET, getCanceledCount() + canceledCount);
-        long answerCount = arena.getLong(selectedAddress + ANSWER_COUNT_OFFSET) + 1;
+        long answerCount = arena.getLong(selectedAddress + ANSWER_COUNT_OFFSET) + (markAnswered(partition) ? 1 : 0);
         arena.putLong(selectedAddress + ANSWER_COUNT_OFFSET, answerCount);
         return answerCount;
     }
@@ -84,30 +137,77 @@ final class PendingRequests {
         return arena.getLong(selectedAddress + CANCELED_COUNT_OFFSET);
     }
 
-    void removeSelected() {
+    /** Removes the request, and passes its duplicates to {@code handler}. Call this after sending its answer. */
+    void removeSelected(SessionState session, DuplicateHandler handler) {
         addressesByRequestId.remove(decoder.request().requestId());
-        arena.free(selectedAddress, RECORD_LENGTH);
-        size--;
+        long clOrdIdKey = arena.getLong(selectedAddress + CL_ORD_ID_KEY_OFFSET);
+        if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
+            lastAddressesByClOrdIdKey.remove(clOrdIdKey);
+        }
+        long massCancelAddress = arena.getLong(selectedAddress + MASS_CANCEL_OFFSET);
+        if (massCancelAddress != Arena.NULL) {
+            arena.free(massCancelAddress, MASS_CANCEL_LENGTH);
+        }
+        for (long address = freeRecord(selectedAddress); address != Arena.NULL; address = freeRecord(address)) {
+            handler.onDuplicate(session, select(address));
+        }
     }
 
     void writeTo(DataOutput output) throws IOException {
         addressesByRequestId.writeTo(output);
         output.writeLong(nextRequestId);
         output.writeInt(size);
+        lastAddressesByClOrdIdKey.writeTo(output);
     }
 
-    void readFrom(DataInput input) throws IOException {
+    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
         addressesByRequestId.readFrom(input);
         nextRequestId = input.readLong();
         size = input.readInt();
+        if (snapshotFormat == FixFormat.V2) {
+            forEach(this::enlargeRecord);
+        } else {
+            lastAddressesByClOrdIdKey.readFrom(input);
+        }
+    }
+
+    private void enlargeRecord(FixRequestInputDecoder request) {
+        long address = arena.allocate(RECORD_LENGTH);
+        arena.getBuffer(address)
+                .putBytes(Arena.getOffset(address), request.buffer(), request.offset(), V2_RECORD_LENGTH);
+        addressesByRequestId.put(request.request().requestId(), address);
+        arena.free(selectedAddress, V2_RECORD_LENGTH);
+    }
+
+    /** Returns false if {@code partition} has answered before, as it does to each copy that names its first login. */
+    private boolean markAnswered(int partition) {
+        long massCancelAddress = arena.getLong(selectedAddress + MASS_CANCEL_OFFSET);
+        if (massCancelAddress == Arena.NULL) {
+            return true;
+        }
+        long wordAddress = massCancelAddress + ANSWER_BITS_OFFSET + (long) (partition / Long.SIZE) * Long.BYTES;
+        long word = arena.getLong(wordAddress);
+        arena.putLong(wordAddress, word | (1L << partition));
+        return (word & (1L << partition)) == 0;
+    }
+
+    private long copyInput(FixRequestInputDecoder input) {
+        long address = arena.allocate(RECORD_LENGTH);
+        arena.getBuffer(address).putBytes(Arena.getOffset(address), input.buffer(), input.offset(), INPUT_LENGTH);
+        size++;
+        return address;
+    }
+
+    /** Returns the address of the next duplicate. */
+    private long freeRecord(long address) {
+        long nextAddress = arena.getLong(address + NEXT_DUPLICATE_OFFSET);
+        arena.free(address, RECORD_LENGTH);
+        size--;
+        return nextAddress;
     }
 
     private FixRequestInputDecoder select(long address) {
         selectedAddress = address;
-        return decoder.wrap(
-                arena.getBuffer(address),
-                Arena.getOffset(address),
-                FixRequestInputDecoder.BLOCK_LENGTH,
-                FixRequestInputDecoder.SCHEMA_VERSION);
+        return decoder.wrap(arena.getBuffer(address), Arena.getOffset(address), INPUT_LENGTH, ProtocolVersion.OLDEST);
     }
 }

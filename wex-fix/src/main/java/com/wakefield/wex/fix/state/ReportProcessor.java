@@ -62,7 +62,7 @@ final class ReportProcessor {
         session.pendingRequests.forEach(pending -> {
             if (pending.request().requestId() < firstRequestId
                     && !Requests.isCancel(pending.request().action())) {
-                refuse(session, pending, FixReason.BUSY.getCode());
+                refuse(session, pending, FixReason.BUSY.getCode(), 0);
             }
         });
     }
@@ -88,14 +88,14 @@ final class ReportProcessor {
                 .liquidity(report.liquidityRaw())
                 .reason(report.reasonRaw())
                 .queuedUs(report.queuedUs());
-        if (pending != null) {
-            if (report.reportType() != ReportType.ACCEPTED) {
-                ClOrdIds.copyIdToOrig(order.read(), message);
-                ClOrdIds.copyId(pending, order.update());
-            }
-            session.pendingRequests.removeSelected();
+        if (pending != null && report.reportType() != ReportType.ACCEPTED) {
+            ClOrdIds.copyIdToOrig(order.read(), message);
+            ClOrdIds.copyId(pending, order.update());
         }
         sendEvent(session, order);
+        if (pending != null) {
+            requests.completeRequest(session);
+        }
     }
 
     /** The partition cancels the orders that it knows. The orders whose acceptance it has lost are canceled here. */
@@ -104,7 +104,7 @@ final class ReportProcessor {
         String text = "partition " + notice.partition() + " has lost data: its reports after ExecID " + notice.session()
                 + "-" + notice.partition() + "-" + lastSurvivingSequence
                 + " are void, and its open orders are canceled";
-        outbox.send(session, SessionMessages.createMessage(FIX44MsgTypes.News, text));
+        outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
         session.getOrders(notice.session())
                 .forEachOpenOrderAcceptedAfter(notice.partition(), lastSurvivingSequence, order -> {
                     order.update().status((byte) OrdStatusValues.Canceled).leavesQuantity(0);
@@ -130,13 +130,13 @@ final class ReportProcessor {
     private void onOtherAnswer(SessionState session, ReportDecoder report, FixRequestInputDecoder pending) {
         switch (report.reportType()) {
             case MASS_CANCELED -> onMassCanceled(session, report, pending);
-            case REJECTED -> refuse(session, pending, report.reasonRaw());
-            case NOT_OPEN -> refuse(session, pending, FixReason.NOT_OPEN.getCode());
+            case REJECTED -> refuse(session, pending, report.reasonRaw(), report.queuedUs());
+            case NOT_OPEN -> refuse(session, pending, FixReason.NOT_OPEN.getCode(), report.queuedUs());
             default -> {
                 // An order is sent only once, so UNAVAILABLE says as much as BUSY. A resent mass cancel gets DUPLICATE
                 // while its first copy is still running.
                 if (!Requests.isCancel(pending.request().action())) {
-                    refuse(session, pending, FixReason.BUSY.getCode());
+                    refuse(session, pending, FixReason.BUSY.getCode(), report.queuedUs());
                 }
             }
         }
@@ -145,7 +145,7 @@ final class ReportProcessor {
     private void onMassCanceled(SessionState session, ReportDecoder report, FixRequestInputDecoder pending) {
         int expectedAnswerCount =
                 Requests.isForAllPartitions(pending.request()) ? state.getDay().partitionCount() : 1;
-        if (session.pendingRequests.addMassCancelAnswer(report.quantity()) < expectedAnswerCount) {
+        if (session.pendingRequests.addMassCancelAnswer(report.partition(), report.quantity()) < expectedAnswerCount) {
             return;
         }
         if (pending.msgType() == FIX44MsgTypes.OrderMassCancelRequest) {
@@ -154,21 +154,28 @@ final class ReportProcessor {
                     .lastQuantity((int) session.pendingRequests.getCanceledCount());
             outbox.sendOrderMessage(session);
         }
-        session.pendingRequests.removeSelected();
+        requests.completeRequest(session);
     }
 
-    private void refuse(SessionState session, FixRequestInputDecoder pending, short reason) {
+    private void refuse(SessionState session, FixRequestInputDecoder pending, short reason, int queuedUs) {
         RequestDecoder request = pending.request();
         OrderTable orders = session.getOwnOrders();
-        if (request.action() == Action.ENTER) {
-            Order order = requireNonNull(orders.findByFirstOrderId(request.orderId()));
-            order.update().status((byte) OrdStatusValues.Rejected).leavesQuantity(0);
-            requests.sendReject(session, pending, order, reason);
-            orders.retainClosedOrder(order);
-        } else {
-            requests.sendReject(session, pending, orders.findByFirstOrderId(request.firstOrderId()), reason);
+        boolean isEnter = request.action() == Action.ENTER;
+        Order order = orders.findByFirstOrderId(isEnter ? request.orderId() : request.firstOrderId());
+        if (isEnter) {
+            requireNonNull(order)
+                    .update()
+                    .status((byte) OrdStatusValues.Rejected)
+                    .leavesQuantity(0);
         }
-        session.pendingRequests.removeSelected();
+        // Only an ExecutionReport has QueuedMicros.
+        requests.startReject(session, pending, order, reason)
+                .queuedUs(isEnter && state.getFormat() != FixFormat.V2 ? queuedUs : 0);
+        outbox.sendOrderMessage(session);
+        if (isEnter) {
+            orders.retainClosedOrder(requireNonNull(order));
+        }
+        requests.completeRequest(session);
     }
 
     /** Adds an order that did not enter through this session, which is normal for a drop copy. */
@@ -183,7 +190,7 @@ final class ReportProcessor {
     }
 
     /** Updates {@code order} and returns the event's ExecType. */
-    private static char applyEvent(Order order, ReportDecoder report) {
+    private char applyEvent(Order order, ReportDecoder report) {
         FixOrderDecoder current = order.read();
         FixOrderEncoder update = order.update()
                 .orderId(report.orderId())
@@ -197,7 +204,9 @@ final class ReportProcessor {
                 yield ExecTypeValues.New;
             }
             case REPLACED -> {
-                update.quantity(report.quantity()).price(report.price());
+                // FIX amends an OrderQty below CumQty to CumQty.
+                int minQuantity = state.getFormat() == FixFormat.V2 ? 0 : current.filledQuantity();
+                update.quantity(Math.max(report.quantity(), minQuantity)).price(report.price());
                 yield ExecTypeValues.Replaced;
             }
             case FILLED -> {

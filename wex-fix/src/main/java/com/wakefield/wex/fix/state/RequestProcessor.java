@@ -5,13 +5,15 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
@@ -23,9 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** Applies members' application messages: it refuses each, or turns it into a native request. */
 final class RequestProcessor {
     private static final short NO_REASON = 0;
+    private static final int NO_TAG = 0;
+
+    // Past its limit, a session's IDs can still name orders, up to this fraction of its used ones.
+    private static final int UNRECORDED_ALIAS_DIVISOR = 20;
+    private static final int MIN_UNRECORDED_ALIAS_LIMIT = 1_000;
 
     private final FixState state;
     private final Outbox outbox;
+    private final PendingRequests.DuplicateHandler duplicateHandler = this::answerDuplicate;
 
     RequestProcessor(FixState state, Outbox outbox) {
         this.state = state;
@@ -39,24 +47,34 @@ final class RequestProcessor {
             onStatusRequest(session, input);
             return;
         }
-        Action action = input.request().action();
-        long fingerprint = ClOrdIds.computeFingerprint(input);
-        if (session.usedClOrdIds.contains(fingerprint)) {
-            onDuplicate(session, input, fingerprint);
+        UsedClOrdIds clOrdId = selectClOrdId(session, input);
+        if (clOrdId.isUsed()) {
+            // A reject that came first could be taken for the original's.
+            if (!session.pendingRequests.tryAddDuplicate(clOrdId.findKey(), input)) {
+                answerDuplicate(session, input);
+            }
             return;
         }
-        short reason = input.refusalReason();
+        Action action = input.request().action();
+        short reason = checkCancelFinality(session, input);
         // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as no new order can follow.
-        if (session.usedClOrdIds.size() < state.getDay().maxClOrdIdCount()) {
-            session.usedClOrdIds.add(fingerprint);
+        long key = ClOrdIdSet.NO_KEY;
+        if (!session.exceededMemoryShare && clOrdId.size() < state.getDay().maxClOrdIdCount()) {
+            clOrdId.markUsed();
+            key = clOrdId.createKey();
         } else if (!Requests.isCancel(action)) {
             reason = FixReason.CL_ORD_ID_LIMIT.getCode();
         }
         switch (action) {
-            case ENTER -> onNewOrder(session, input, fingerprint, reason);
-            case MASS_CANCEL -> onMassCancel(session, input, reason);
-            default -> onCancelOrReplace(session, input, fingerprint, reason);
+            case ENTER -> onNewOrder(session, input, isV2() ? clOrdId.createKey() : key, reason);
+            case MASS_CANCEL -> onMassCancel(session, input, key, reason);
+            default -> onCancelOrReplace(session, input, key, reason);
         }
+    }
+
+    /** Removes the selected pending request, whose answer has been sent, and answers its duplicates. */
+    void completeRequest(SessionState session) {
+        session.pendingRequests.removeSelected(session, duplicateHandler);
     }
 
     /** Cancels all orders of {@code session} with a mass cancel that has no ClOrdID and gets no report. */
@@ -64,15 +82,16 @@ final class RequestProcessor {
         FixRequestInputEncoder encoder = new FixRequestInputEncoder();
         Frame input = new Frame().wrap(Frame.allocate(encoder), 0);
         encoder.request().action(Action.MASS_CANCEL);
-        forward(session, input.decode(new FixRequestInputDecoder()), 0, Symbols.ALL);
+        forward(session, input.decode(new FixRequestInputDecoder()), ClOrdIdSet.NO_KEY, 0, Symbols.ALL);
     }
 
     /**
-     * Answers {@code input} with the reject that belongs to its message type.
+     * Starts the reject that belongs to the message type of {@code input}.
      *
      * @param order what the reject reports as the order's current state, if there is one
      */
-    void sendReject(SessionState session, FixRequestInputDecoder input, @Nullable Order order, short reason) {
+    FixOrderMessageEncoder startReject(
+            SessionState session, FixRequestInputDecoder input, @Nullable Order order, short reason) {
         FixOrderMessageEncoder message = switch (input.request().action()) {
             case ENTER -> outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.Rejected);
             case CANCEL ->
@@ -88,9 +107,15 @@ final class RequestProcessor {
             outbox.setOrder(order);
         }
         ClOrdIds.copyId(input, message.order());
-        ClOrdIds.copyTargetIdToOrig(input, message);
-        message.reason(reason).execSequence(++session.ownExecIdCount);
-        outbox.sendOrderMessage(session);
+        if (order == null || input.request().action() == Action.ENTER || isV2()) {
+            ClOrdIds.copyTargetIdToOrig(input, message);
+        } else {
+            ClOrdIds.copyIdToOrig(order.read(), message);
+        }
+        if (reason == FixReason.BUSY.getCode()) {
+            state.getListener().onBusyReply();
+        }
+        return message.reason(reason).execSequence(++session.ownExecIdCount);
     }
 
     FixOrderMessageEncoder startMassCancelReport(FixRequestInputDecoder input) {
@@ -104,7 +129,23 @@ final class RequestProcessor {
         return message;
     }
 
-    private void onNewOrder(SessionState session, FixRequestInputDecoder input, long fingerprint, short reason) {
+    /**
+     * Returns the refusal reason of {@code input}, whose ClOrdID is new. An order with PossResend that predates a
+     * cancel was lost before it, and must not take effect after that cancel's answer.
+     */
+    private static short checkCancelFinality(SessionState session, FixRequestInputDecoder input) {
+        if (Requests.isCancel(input.request().action())) {
+            session.lastCancelMemberTimeMs = Math.max(session.lastCancelMemberTimeMs, input.memberTimeMs());
+        } else if (input.refusalReason() == NO_REASON
+                && Booleans.decode(input.possResend())
+                && session.lastCancelMemberTimeMs != 0
+                && input.memberTimeMs() <= session.lastCancelMemberTimeMs) {
+            return FixReason.BUSY.getCode();
+        }
+        return input.refusalReason();
+    }
+
+    private void onNewOrder(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         // Storing a busy order would make refusing it nearly as expensive as accepting it.
         if (reason == FixReason.BUSY.getCode()) {
             sendReject(session, input, null, reason);
@@ -112,51 +153,67 @@ final class RequestProcessor {
         }
         OrderTable orders = session.getOwnOrders();
         Order order = orders.addOrder(reason == NO_REASON ? session.getNextRequestId() : 0);
-        orders.addAlias(order, fingerprint);
+        orders.addAlias(order, key);
         describeRejectedOrder(input, order.update());
         ClOrdIds.copyId(input, order.update());
+        if (!isV2()) {
+            order.setFlags(input.request().flags());
+        }
         if (reason == NO_REASON) {
             order.update()
                     .status((byte) OrdStatusValues.PendingNew)
                     .leavesQuantity(input.request().quantity());
-            forward(session, input, 0, input.request().symbol());
+            forward(session, input, key, 0, input.request().symbol());
         } else {
             sendReject(session, input, order, reason);
             orders.retainClosedOrder(order);
         }
     }
 
-    private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long fingerprint, short reason) {
+    private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         Order order = findTarget(session, input);
         if (order == null || !order.isOpen()) {
             sendReject(session, input, order, (order == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
             return;
         }
         // The ID names the order even if the request fails, so a cancel works behind a replace that gets busy.
-        if (reason != FixReason.CL_ORD_ID_LIMIT.getCode()
-                || session.unrecordedAliasCount++ < SessionState.MAX_UNRECORDED_ALIAS_COUNT) {
-            session.getOwnOrders().addAlias(order, fingerprint);
-        }
+        session.getOwnOrders().addAlias(order, key == ClOrdIdSet.NO_KEY ? createUnrecordedKey(session, input) : key);
+        int changedTag = input.request().action() == Action.REPLACE ? findChangedTag(input, order) : NO_TAG;
         if (reason != NO_REASON) {
             sendReject(session, input, order, reason);
-        } else if (input.request().action() == Action.REPLACE && !hasSameTerms(input, order.read())) {
-            sendReject(session, input, order, FixReason.UNCHANGEABLE_FIELD.getCode());
+        } else if (changedTag != NO_TAG) {
+            startReject(session, input, order, FixReason.UNCHANGEABLE_FIELD.getCode())
+                    .matchId(isV2() ? NO_TAG : changedTag);
+            outbox.sendOrderMessage(session);
         } else {
-            forward(session, input, order.read().firstOrderId(), order.read().symbol());
+            forward(
+                    session,
+                    input,
+                    key,
+                    order.read().firstOrderId(),
+                    order.read().symbol());
         }
     }
 
-    private void onMassCancel(SessionState session, FixRequestInputDecoder input, short reason) {
+    private long createUnrecordedKey(SessionState session, FixRequestInputDecoder input) {
+        int limit = Math.max(MIN_UNRECORDED_ALIAS_LIMIT, session.usedClOrdIds.size() / UNRECORDED_ALIAS_DIVISOR);
+        boolean isAllowed = input.request().action() == Action.CANCEL ? isV2() : session.unrecordedAliasCount++ < limit;
+        return isAllowed ? selectClOrdId(session, input).createKey() : ClOrdIdSet.NO_KEY;
+    }
+
+    private void onMassCancel(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         if (reason == NO_REASON) {
-            forward(session, input, 0, input.request().symbol());
+            forward(session, input, key, 0, input.request().symbol());
         } else {
             sendReject(session, input, null, reason);
         }
     }
 
-    private void onDuplicate(SessionState session, FixRequestInputDecoder input, long fingerprint) {
+    private void answerDuplicate(SessionState session, FixRequestInputDecoder input) {
         boolean isNewOrder = input.request().action() == Action.ENTER;
-        Order order = isNewOrder ? session.getOwnOrders().findByFingerprint(fingerprint) : findTarget(session, input);
+        Order order = isNewOrder
+                ? selectClOrdId(session, input).findOrder(session.getOwnOrders())
+                : findTarget(session, input);
         if (isNewOrder && order != null && Booleans.decode(input.possResend())) {
             outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
             outbox.setOrder(order);
@@ -181,19 +238,54 @@ final class RequestProcessor {
         outbox.sendOrderMessage(session);
     }
 
-    private void forward(SessionState session, FixRequestInputDecoder input, long firstOrderId, long symbol) {
-        state.getListener().onRequest(session, session.pendingRequests.add(input, firstOrderId, symbol));
+    private void sendReject(SessionState session, FixRequestInputDecoder input, @Nullable Order order, short reason) {
+        startReject(session, input, order, reason)
+                .matchId(reason == input.refusalReason() ? input.refusedTag() : NO_TAG);
+        outbox.sendOrderMessage(session);
     }
 
-    private static @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
-        return session.getOwnOrders().findByFingerprint(ClOrdIds.computeTargetFingerprint(input));
+    private void forward(SessionState session, FixRequestInputDecoder input, long key, long firstOrderId, long symbol) {
+        PendingRequests pending = session.pendingRequests;
+        RequestDecoder request = pending.add(input, isV2() ? ClOrdIdSet.NO_KEY : key, firstOrderId, symbol);
+        if (request.action() == Action.MASS_CANCEL && !isV2()) {
+            pending.setFirstLoginNumber(session.loginNumber);
+        }
+        state.getListener().onRequest(session, request, pending.getFirstLoginNumber());
     }
 
-    private static boolean hasSameTerms(FixRequestInputDecoder replace, FixOrderDecoder order) {
-        return replace.request().symbol() == order.symbol()
-                && replace.request().orderType() == OrderType.LIMIT
-                && replace.side() == order.side()
-                && replace.timeInForce() == order.timeInForce();
+    private UsedClOrdIds selectClOrdId(SessionState session, FixRequestInputDecoder input) {
+        return session.usedClOrdIds.select(input.buffer(), ClOrdIds.getOffset(input), state.getFormat());
+    }
+
+    private @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
+        return session.usedClOrdIds
+                .select(input.buffer(), ClOrdIds.getTargetOffset(input), state.getFormat())
+                .findOrder(session.getOwnOrders());
+    }
+
+    private boolean isV2() {
+        return state.getFormat() == FixFormat.V2;
+    }
+
+    /** Returns a tag that {@code replace} cannot change, but in which it differs from {@code order}. */
+    private static int findChangedTag(FixRequestInputDecoder replace, Order order) {
+        if (replace.request().symbol() != order.read().symbol()) {
+            return FIX44Tags.Symbol;
+        }
+        if (replace.request().orderType() != OrderType.LIMIT) {
+            return FIX44Tags.OrdType;
+        }
+        if (replace.side() != order.read().side()) {
+            return FIX44Tags.Side;
+        }
+        if (replace.timeInForce() != order.read().timeInForce()) {
+            return FIX44Tags.TimeInForce;
+        }
+        int changedFlags = order.getDifferingFlags(replace.request().flags()) & replace.statedFlags();
+        if (changedFlags == OrderFlags.NONE) {
+            return NO_TAG;
+        }
+        return OrderFlags.isPostOnly(changedFlags) ? FIX44Tags.ExecInst : WexTags.SELF_TRADE_PREVENTION;
     }
 
     private static void describeRejectedOrder(FixRequestInputDecoder input, FixOrderEncoder order) {

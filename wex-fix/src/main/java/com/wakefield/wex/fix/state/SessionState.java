@@ -8,7 +8,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The replicated state of one FIX session. Only {@link FixState} changes it. */
@@ -16,10 +15,7 @@ public final class SessionState {
     /** How many of a session's closed orders a status request or a late cancel can still find. */
     private static final int RETAINED_CLOSED_ORDER_COUNT = 4_096;
 
-    /** Bounds the memory of the replaces past the daily limit whose ClOrdID a cancel can name. */
-    static final int MAX_UNRECORDED_ALIAS_COUNT = 1_000_000;
-
-    final ClOrdIdSet usedClOrdIds;
+    final UsedClOrdIds usedClOrdIds;
     final PendingRequests pendingRequests;
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
@@ -27,8 +23,11 @@ public final class SessionState {
     long unrecordedAliasCount;
     long ownExecIdCount;
     long gracePeriodStartNs;
+    long lastCancelMemberTimeMs;
+    long memoryBytes;
     int loginNumber;
     int cancelOnDisconnectMs;
+    boolean exceededMemoryShare;
 
     private final Arena arena;
     private final long hashSeed;
@@ -37,13 +36,19 @@ public final class SessionState {
     // A trading session has only its own table. A drop copy has one for each native session that it follows.
     private final Int2ObjectHashMap<OrderTable> ordersBySession = new Int2ObjectHashMap<>();
 
+    /** Receives native requests. */
+    public interface RequestHandler {
+        /** {@code firstLoginNumber} is 0 unless the request is a mass cancel. */
+        void onRequest(RequestDecoder request, int firstLoginNumber);
+    }
+
     record Identity(int session, long memberId, boolean isDropCopy) {}
 
     SessionState(Arena arena, long hashSeed, Identity identity, long firstRequestId) {
         this.arena = arena;
         this.hashSeed = hashSeed;
         this.identity = identity;
-        this.usedClOrdIds = new ClOrdIdSet(arena, hashSeed);
+        this.usedClOrdIds = new UsedClOrdIds(arena, hashSeed);
         this.pendingRequests = new PendingRequests(arena, hashSeed, firstRequestId);
         this.messageStore = new MessageStore(arena, hashSeed);
     }
@@ -83,9 +88,14 @@ public final class SessionState {
         return pendingRequests.size();
     }
 
-    /** Passes the unanswered native requests to {@code action}, oldest first. */
-    public void forEachPendingRequest(Consumer<RequestDecoder> action) {
-        pendingRequests.forEach(pending -> action.accept(pending.request()));
+    /** Returns the native memory that the session's inputs have added. It may differ between nodes. */
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Passes the unanswered native requests to {@code handler}, oldest first. */
+    public void forEachPendingRequest(RequestHandler handler) {
+        pendingRequests.forEach(pending -> handler.onRequest(pending.request(), pendingRequests.getFirstLoginNumber()));
     }
 
     /** Returns the last applied report of each native stream. */
@@ -132,23 +142,31 @@ public final class SessionState {
             output.writeInt(session);
             getOrders(session).writeTo(output);
         }
+        output.writeLong(lastCancelMemberTimeMs);
+        output.writeLong(memoryBytes);
+        output.writeBoolean(exceededMemoryShare);
     }
 
-    void readFrom(DataInput input) throws IOException {
+    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
         nextInboundSeqNum = input.readLong();
         unrecordedAliasCount = input.readLong();
         ownExecIdCount = input.readLong();
         gracePeriodStartNs = input.readLong();
         loginNumber = input.readInt();
         cancelOnDisconnectMs = input.readInt();
-        usedClOrdIds.readFrom(input);
-        pendingRequests.readFrom(input);
-        messageStore.readFrom(input);
+        usedClOrdIds.readFrom(input, snapshotFormat);
+        pendingRequests.readFrom(input, snapshotFormat);
+        messageStore.readFrom(input, snapshotFormat);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             streamPositions.set(input.readInt(), input.readInt(), input.readLong());
         }
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getOrders(input.readInt()).readFrom(input);
+        }
+        if (snapshotFormat != FixFormat.V2) {
+            lastCancelMemberTimeMs = input.readLong();
+            memoryBytes = input.readLong();
+            exceededMemoryShare = input.readBoolean();
         }
     }
 }

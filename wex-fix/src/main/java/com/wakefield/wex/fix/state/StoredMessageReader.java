@@ -38,14 +38,20 @@ public final class StoredMessageReader {
         return seqNum < store.getNextSeqNum();
     }
 
+    /** Returns whether message {@code seqNum} needs PossResend. */
+    public boolean isPossResend(long seqNum) {
+        return store.isPossResend(seqNum);
+    }
+
     /** Points {@code message} at message {@code seqNum}. Returns false while its block is being loaded or repaired. */
     public boolean tryRead(long seqNum, Frame message) {
-        int frameOffset = MessageStore.getSlotOffset(seqNum) + MessageStore.FRAME_OFFSET;
-        if (store.isInOpenBlock(seqNum)) {
+        long index = store.getIndex(seqNum);
+        int frameOffset = MessageStore.getSlotOffset(index) + MessageStore.FRAME_OFFSET;
+        if (store.isInOpenBlock(index)) {
             message.wrap(store.getOpenBlock(), frameOffset);
             return true;
         }
-        long position = store.getBlockPosition(seqNum);
+        long position = store.getBlockPosition(index);
         if (position != loadedPosition && !log.isCached(position)) {
             startLoad(position);
             return false;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +11,11 @@ import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -38,17 +43,46 @@ class ClOrdIdSetTest {
     }
 
     @Test
-    void shouldStoreRandomIdsInUnderTwentyBytesEach() throws IOException {
+    void shouldStoreRandomIdsInUnderNinetyBytesEach() throws IOException {
         verifyIds(index -> new UUID(LongTable.mixBits(index), LongTable.mixBits(~index)).toString());
 
-        assertThat(arena.getUsedBytes()).isLessThan(20L * ID_COUNT);
+        assertThat(arena.getUsedBytes()).isLessThan(90L * ID_COUNT);
+    }
+
+    @Test
+    void shouldDistinguishIdsWithTheSameHash() {
+        long secondWord = 0x7878_7878_7878_7878L;
+        String first = "aa" + formatWord(secondWord);
+        String second = "bb" + formatWord(secondWord ^ hashFirstWord(1, "aa") ^ hashFirstWord(1, "bb"));
+
+        verifyDistinct(List.of(first, second));
+    }
+
+    @Test
+    void shouldDistinguishIdsThatDifferOnlyInLeadingZerosOrLength() {
+        verifyDistinct(List.of("7", "07", "007", "a7", "a07", "a", "a0", "a00", "1000000007", "2000000007", "71"));
+    }
+
+    private void verifyDistinct(List<String> clOrdIds) {
+        Set<Long> keys = new HashSet<>();
+        for (String clOrdId : clOrdIds) {
+            select(set, clOrdId);
+            assertThat(set.containsSelected()).as(clOrdId).isFalse();
+            set.addSelected();
+            keys.add(set.findKey());
+        }
+        for (String clOrdId : clOrdIds) {
+            select(set, clOrdId);
+            assertThat(set.containsSelected()).as(clOrdId).isTrue();
+            assertThat(keys.remove(set.findKey())).as(clOrdId).isTrue();
+        }
     }
 
     private void verifyIds(IntFunction<String> idsByIndex) throws IOException {
         for (int index = 0; index < ID_COUNT; index++) {
-            long fingerprint = computeFingerprint(idsByIndex.apply(index));
-            assertThat(set.contains(fingerprint)).isFalse();
-            set.add(fingerprint);
+            select(set, idsByIndex.apply(index));
+            assertThat(set.containsSelected()).isFalse();
+            set.addSelected();
         }
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
         arena.writeTo(new DataOutputStream(snapshot));
@@ -59,13 +93,27 @@ class ClOrdIdSetTest {
         restored.readFrom(input);
 
         for (int index = 0; index < ID_COUNT + 1_000; index++) {
-            assertThat(restored.contains(computeFingerprint(idsByIndex.apply(index))))
-                    .isEqualTo(index < ID_COUNT);
+            select(restored, idsByIndex.apply(index));
+            assertThat(restored.containsSelected()).isEqualTo(index < ID_COUNT);
         }
     }
 
-    private static long computeFingerprint(String clOrdId) {
-        return ClOrdIdSet.computeFingerprint(
-                new UnsafeBuffer(Arrays.copyOf(clOrdId.getBytes(ISO_8859_1), FixOrderDecoder.clOrdIdLength())), 0);
+    /** Returns the hash of a 10-byte prefix after its first word, which holds the lengths and two characters. */
+    private static long hashFirstWord(long seed, String start) {
+        return LongTable.mixBits(
+                seed ^ (10 | (10 << 8) | ((long) start.charAt(0) << 48) | ((long) start.charAt(1) << 56)));
+    }
+
+    private static String formatWord(long word) {
+        return new String(
+                ByteBuffer.allocate(Long.BYTES)
+                        .order(LITTLE_ENDIAN)
+                        .putLong(word)
+                        .array(),
+                ISO_8859_1);
+    }
+
+    private static void select(ClOrdIdSet ids, String clOrdId) {
+        ids.select(new UnsafeBuffer(Arrays.copyOf(clOrdId.getBytes(ISO_8859_1), FixOrderDecoder.clOrdIdLength())), 0);
     }
 }

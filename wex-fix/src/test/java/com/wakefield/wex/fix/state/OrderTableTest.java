@@ -21,11 +21,9 @@ class OrderTableTest {
             }
 
             assertThat(LongStream.of(1, 99_991, -99_991, 100_000))
-                    .allMatch(alias -> requireNonNull(orders.findByFingerprint(alias))
-                                    .read()
-                                    .firstOrderId()
-                            == Math.abs(alias));
-            assertThat(orders.findByFingerprint(-99_990)).isNull();
+                    .allMatch(alias ->
+                            requireNonNull(orders.findByAlias(alias)).read().firstOrderId() == Math.abs(alias));
+            assertThat(orders.findByAlias(-99_990)).isNull();
             assertThat(orders.findByFirstOrderId(99_990)).isNull();
             assertThat(arena.getUsedBytes()).isLessThan(16 * 1024);
         }

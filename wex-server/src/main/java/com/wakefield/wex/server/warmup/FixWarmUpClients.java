@@ -1,6 +1,5 @@
 package com.wakefield.wex.server.warmup;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
@@ -10,6 +9,7 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.MessageWriter;
 import com.wakefield.wex.fix.message.WexTags;
@@ -56,7 +56,7 @@ final class FixWarmUpClients implements WarmUpClients {
     private final class Session implements ByteConnection.Handler {
         private final Account account;
         private final ByteConnection connection;
-        private final MessageReader reader = new MessageReader(this::countMessage);
+        private final MessageReader reader = new MessageReader();
 
         /** The ClOrdIDs of orders that may be open. An order's index determines its symbol and side. */
         private final @Nullable String[] recentClOrdIds = new String[RECENT_ORDER_COUNT];
@@ -79,7 +79,7 @@ final class FixWarmUpClients implements WarmUpClients {
 
         @Override
         public void onInput(ByteBuffer input) {
-            reader.read(input);
+            reader.read(input, this::countMessage);
         }
 
         @Override
@@ -131,9 +131,9 @@ final class FixWarmUpClients implements WarmUpClients {
                     loop.getClock().getWallClockNs());
         }
 
-        private void countMessage(FIXMessage message) {
+        private void countMessage(Fields message) {
             receivedCount++;
-            reportCount += message.indexOf(WexTags.SYMBOL_SEQUENCE) < 0 ? 0 : 1;
+            reportCount += message.hasField(WexTags.SYMBOL_SEQUENCE) ? 1 : 0;
         }
     }
 }

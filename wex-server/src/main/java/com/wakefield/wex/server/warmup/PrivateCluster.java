@@ -38,6 +38,7 @@ final class PrivateCluster {
                         ClusterSettings.DEFAULTS.maxOpenOrders(),
                         ClusterSettings.DEFAULTS.maxSweepOrders(),
                         0,
+                        0,
                         false,
                         FEED_INTERVAL_MS,
                         settings.timeZone()),

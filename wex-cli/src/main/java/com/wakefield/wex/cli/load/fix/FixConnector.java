@@ -3,7 +3,6 @@ package com.wakefield.wex.cli.load.fix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Endpoint;
@@ -26,7 +25,7 @@ final class FixConnector implements ByteConnection.Handler {
     private final EventLoop loop;
     private final List<Endpoint> endpoints;
     private final Listener listener;
-    private final MessageReader reader;
+    private final MessageReader reader = new MessageReader();
     private final Timer timer;
     private ByteConnection connection;
     private int endpointIndex;
@@ -35,10 +34,8 @@ final class FixConnector implements ByteConnection.Handler {
     private boolean flushNeeded;
 
     /** Receives the events of each connection in turn. */
-    interface Listener {
+    interface Listener extends MessageReader.Listener {
         void onReconnect();
-
-        void onMessage(FIXMessage message);
 
         void onHeartbeatDue();
 
@@ -49,7 +46,6 @@ final class FixConnector implements ByteConnection.Handler {
         this.loop = loop;
         this.endpoints = endpoints;
         this.listener = listener;
-        reader = new MessageReader(listener::onMessage);
         connection = openConnection();
         timer = loop.createTimer(this::checkConnection);
         timer.scheduleRepeating(CHECK_INTERVAL_NS);
@@ -76,7 +72,7 @@ final class FixConnector implements ByteConnection.Handler {
     @Override
     public void onInput(ByteBuffer input) {
         lastInputNs = loop.refreshTime();
-        reader.read(input);
+        reader.read(input, listener);
     }
 
     @Override

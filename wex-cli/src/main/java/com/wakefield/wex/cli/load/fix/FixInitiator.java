@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.load.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.checker.history.FixDelivery;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Philadelphia's own session cannot resend, and QuickFIX/J is slower than the gateway that it would measure.
  */
 final class FixInitiator implements FixConnector.Listener {
-    private final Fields fields = new Fields();
     private final String username;
     private final FixSessionListener listener;
     private final OrderMessageHandler handler;
@@ -71,12 +69,12 @@ final class FixInitiator implements FixConnector.Listener {
     }
 
     @Override
-    public void onMessage(FIXMessage message) {
+    public void onMessage(Fields fields) {
         try {
-            processMessage(fields.wrap(message).getChar(FIX44Tags.MsgType));
+            processMessage(fields.getMsgType(), fields);
         } catch (ProtocolException | InvalidFieldException e) {
             close();
-            listener.onTerminate("session " + username + " ended: " + e.getMessage() + ": " + message);
+            listener.onTerminate("session " + username + " ended: " + e.getMessage() + ": " + fields);
         }
     }
 
@@ -96,9 +94,9 @@ final class FixInitiator implements FixConnector.Listener {
         logoutText = null;
     }
 
-    private void processMessage(char msgType) {
+    private void processMessage(char msgType, Fields fields) {
         if (output.isLoggedOn() || msgType == FIX44MsgTypes.Logon) {
-            processSeqNum(msgType);
+            processSeqNum(msgType, fields);
         }
         // These take effect even after a gap, because a resend replaces them with a gap fill.
         switch (msgType) {
@@ -107,8 +105,9 @@ final class FixInitiator implements FixConnector.Listener {
                 output.retryRequests();
             }
             case FIX44MsgTypes.ResendRequest -> {
-                long lastSeqNum = getSeqNum(FIX44Tags.EndSeqNo);
-                output.resendMessages(getSeqNum(FIX44Tags.BeginSeqNo), lastSeqNum == 0 ? Long.MAX_VALUE : lastSeqNum);
+                long lastSeqNum = getSeqNum(fields, FIX44Tags.EndSeqNo);
+                output.resendMessages(
+                        getSeqNum(fields, FIX44Tags.BeginSeqNo), lastSeqNum == 0 ? Long.MAX_VALUE : lastSeqNum);
             }
             case FIX44MsgTypes.TestRequest -> output.answerTestRequest(fields.getValue(FIX44Tags.TestReqID));
             case FIX44MsgTypes.Logout -> {
@@ -124,14 +123,16 @@ final class FixInitiator implements FixConnector.Listener {
         }
     }
 
-    private void processSeqNum(char msgType) {
-        long seqNum = getSeqNum(FIX44Tags.MsgSeqNum);
-        long nextSeqNum = msgType == FIX44MsgTypes.SequenceReset ? getSeqNum(FIX44Tags.NewSeqNo) : seqNum + 1;
-        FixDelivery delivery = getDelivery(msgType);
+    private void processSeqNum(char msgType, Fields fields) {
+        long seqNum = getSeqNum(fields, FIX44Tags.MsgSeqNum);
+        long nextSeqNum = msgType == FIX44MsgTypes.SequenceReset ? getSeqNum(fields, FIX44Tags.NewSeqNo) : seqNum + 1;
+        FixDelivery delivery = getDelivery(msgType, fields);
         listener.onFixMessage(delivery, seqNum, nextSeqNum);
         if (seqNum == expectedSeqNum) {
             expectedSeqNum = nextSeqNum;
-            if (msgType == FIX44MsgTypes.ExecutionReport || msgType == FIX44MsgTypes.OrderCancelReject) {
+            // The first Logon resets the sequence numbers, which repeats the last fills of an earlier run.
+            if ((msgType == FIX44MsgTypes.ExecutionReport || msgType == FIX44MsgTypes.OrderCancelReject)
+                    && !fields.isSet(FIX44Tags.PossResend)) {
                 handler.onOrderMessage(msgType, fields);
             }
         } else if (seqNum < expectedSeqNum && delivery != FixDelivery.RESENT) {
@@ -142,14 +143,14 @@ final class FixInitiator implements FixConnector.Listener {
         highestSeqNum = Math.max(highestSeqNum, seqNum);
     }
 
-    private FixDelivery getDelivery(char msgType) {
+    private static FixDelivery getDelivery(char msgType, Fields fields) {
         if (msgType == FIX44MsgTypes.Logon) {
             return FixDelivery.LOGON;
         }
         return fields.isSet(FIX44Tags.PossDupFlag) ? FixDelivery.RESENT : FixDelivery.ORIGINAL;
     }
 
-    private long getSeqNum(int tag) {
+    private static long getSeqNum(Fields fields, int tag) {
         return fields.getInteger(tag, 0, Long.MAX_VALUE);
     }
 

@@ -8,6 +8,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
@@ -64,7 +65,7 @@ final class ReportParser {
             case ExecTypeValues.Trade -> ReportType.FILLED;
             case ExecTypeValues.Canceled, ExecTypeValues.Expired, ExecTypeValues.Restated -> ReportType.CANCELED;
             case ExecTypeValues.Rejected -> reason == FixReason.BUSY ? ReportType.BUSY : ReportType.REJECTED;
-            default -> throw Fields.createValueException(FIX44Tags.ExecType, "an event or a reject");
+            default -> throw InvalidFieldException.forValue(FIX44Tags.ExecType, "an event or a reject");
         };
     }
 
@@ -124,7 +125,7 @@ final class ReportParser {
                 return index;
             }
         }
-        throw Fields.createValueException(FIX44Tags.ExecID, "three numbers joined by hyphens");
+        throw InvalidFieldException.forValue(FIX44Tags.ExecID, "three numbers joined by hyphens");
     }
 
     private static long getOptionalNumber(Fields fields, int tag) {

@@ -1,0 +1,41 @@
+package com.wakefield.wex.fix.session;
+
+import com.wakefield.wex.fix.state.FixState;
+import com.wakefield.wex.fix.state.SessionState;
+
+/**
+ * The limits that all sessions of a shard share. A session may hold a multiple of what is still free, so the largest
+ * reach their limit first, and leave room for the others.
+ */
+final class ShardLimits {
+    /** A session alone can take three quarters. */
+    private static final int MULTIPLE_OF_FREE = 3;
+
+    // In practice, unanswered requests are cancels for a partition that is down.
+    private static final int MAX_PENDING_REQUEST_COUNT = 1_000_000;
+    private static final int MAX_SESSION_PENDING_REQUEST_COUNT = 250_000;
+
+    private final FixState state;
+    private final long maxStateBytes;
+
+    ShardLimits(FixState state, long maxStateBytes) {
+        this.state = state;
+        this.maxStateBytes = maxStateBytes;
+    }
+
+    boolean exceedsMemoryShare(int session) {
+        SessionState found = state.findSession(session);
+        return found != null && exceedsShare(found.getMemoryBytes(), maxStateBytes - state.getNativeMemoryBytes());
+    }
+
+    boolean exceedsPendingRequestShare(int session) {
+        SessionState found = state.findSession(session);
+        int count = found == null ? 0 : found.getPendingRequestCount();
+        return count > MAX_SESSION_PENDING_REQUEST_COUNT
+                || exceedsShare(count, MAX_PENDING_REQUEST_COUNT - state.getPendingRequestCount());
+    }
+
+    private static boolean exceedsShare(long used, long free) {
+        return used > MULTIPLE_OF_FREE * Math.max(0, free);
+    }
+}

@@ -1,0 +1,68 @@
+package com.wakefield.wex.fix.state;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** An append-only array in an {@link Arena}, whose old pages can be freed. */
+final class PagedLongArray {
+    private static final int VALUES_PER_PAGE = 128;
+    private static final int PAGE_LENGTH = VALUES_PER_PAGE * Long.BYTES;
+
+    private final Arena arena;
+    private final LongTable addressesByPageNumber;
+    private long length;
+
+    PagedLongArray(Arena arena, long hashSeed) {
+        this.arena = arena;
+        this.addressesByPageNumber = LongTable.createMap(arena, hashSeed);
+    }
+
+    long getLength() {
+        return length;
+    }
+
+    long get(long index) {
+        return arena.getLong(getAddress(index));
+    }
+
+    void append(long value) {
+        if (length % VALUES_PER_PAGE == 0) {
+            addressesByPageNumber.put(getPageNumber(length), arena.allocate(PAGE_LENGTH));
+        }
+        arena.putLong(getAddress(length++), value);
+    }
+
+    /** Frees the remaining pages that lie wholly from {@code start} to just before {@code end}. */
+    void freePages(long start, long end) {
+        for (long number = getPageNumber(start + VALUES_PER_PAGE - 1); number < getPageNumber(end); number++) {
+            long address = addressesByPageNumber.get(number);
+            if (address != Arena.NULL) {
+                addressesByPageNumber.remove(number);
+                arena.free(address, PAGE_LENGTH);
+            }
+        }
+    }
+
+    static long getPageStart(long index) {
+        return index - index % VALUES_PER_PAGE;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeLong(length);
+        addressesByPageNumber.writeTo(output);
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        length = input.readLong();
+        addressesByPageNumber.readFrom(input);
+    }
+
+    private long getAddress(long index) {
+        return addressesByPageNumber.get(getPageNumber(index)) + index % VALUES_PER_PAGE * Long.BYTES;
+    }
+
+    private static long getPageNumber(long index) {
+        return index / VALUES_PER_PAGE + 1;
+    }
+}

@@ -1,0 +1,81 @@
+package com.wakefield.wex.fix.state;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ClOrdIDs that a session has used today. Those from before an upgrade from {@link FixFormat#V2} are known only by
+ * their fingerprints. The other methods act on the ID of the last {@link #select}.
+ */
+final class UsedClOrdIds {
+    private final ClOrdIdSet ids;
+    private final FingerprintSet fingerprints;
+    private FixFormat format = FixFormat.CURRENT;
+    private long fingerprint;
+
+    UsedClOrdIds(Arena arena, long hashSeed) {
+        ids = new ClOrdIdSet(arena, hashSeed);
+        fingerprints = new FingerprintSet(arena, hashSeed);
+    }
+
+    int size() {
+        return ids.size() + fingerprints.size();
+    }
+
+    /** Selects the NUL-padded ClOrdID at {@code offset}, for an input of {@code inputFormat}. */
+    UsedClOrdIds select(DirectBuffer buffer, int offset, FixFormat inputFormat) {
+        format = inputFormat;
+        ids.select(buffer, offset);
+        if (hasFingerprints()) {
+            fingerprint = FingerprintSet.computeFingerprint(buffer, offset);
+        }
+        return this;
+    }
+
+    boolean isUsed() {
+        return ids.containsSelected() || (hasFingerprints() && fingerprints.contains(fingerprint));
+    }
+
+    void markUsed() {
+        if (format == FixFormat.V2) {
+            fingerprints.add(fingerprint);
+        } else {
+            ids.addSelected();
+        }
+    }
+
+    /** Returns the key under which an order or a pending request has the ID, or {@link ClOrdIdSet#NO_KEY}. */
+    long findKey() {
+        return ids.findKey();
+    }
+
+    /** Returns the key under which to give the ID to an order. */
+    long createKey() {
+        return format == FixFormat.V2 ? fingerprint : ids.createKey();
+    }
+
+    @Nullable
+    Order findOrder(OrderTable orders) {
+        Order order = orders.findByAlias(ids.findKey());
+        return order == null && hasFingerprints() ? orders.findByAlias(fingerprint) : order;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        fingerprints.writeTo(output);
+        ids.writeTo(output);
+    }
+
+    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
+        fingerprints.readFrom(input);
+        if (snapshotFormat != FixFormat.V2) {
+            ids.readFrom(input);
+        }
+    }
+
+    private boolean hasFingerprints() {
+        return format == FixFormat.V2 || fingerprints.size() > 0;
+    }
+}
