@@ -145,7 +145,7 @@ final class CommandService {
                 differenceCount = differences.size();
                 if (differenceCount > 0) {
                     LOG.error(
-                            "the matcher differs from this node's files in {} ways, and keeps the journaled values: {};"
+                            "the matcher differs from this node's files, and keeps the journaled values (1 of {}): {};"
                                     + " run 'wex admin publish-config', or undo the edits",
                             differenceCount,
                             differences.get(0).description());
