@@ -4,7 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.cli.cluster.Launcher;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
@@ -67,6 +76,30 @@ class OrderIT extends SystemTestBase {
     }
 
     @Test
+    void shouldMassCancelAfterTheHighestOrderIdWhileAPartitionHasNoPrimary() {
+        TextFiles.write(
+                workingDirectory.resolve("symbols.csv"),
+                "symbol,reference_price,weight\nACME,10,3\nZETA,10,1\nIDLE,10,1\n");
+        createCluster("--symbols symbols.csv --partitions 2");
+        runWex("order enter --dir D buy 100 ACME 10");
+        runWex("order enter --dir D buy 100 ZETA 10");
+        useHighestOrderId("IDLE");
+        killNodes(findNodes(hasField("partition", 1)));
+
+        WexProcess massCancel = startWex("order mass-cancel --dir D --session 1 --timeout 300");
+        massCancel.waitWhileRunning(() -> massCancel.readOutput().contains("mass-canceled"));
+        runWex("cluster start --dir D");
+
+        assertThat(massCancel.expectSuccess().readOutput())
+                .containsPattern("(?m)^canceled .*ACME")
+                .containsPattern("(?m)^canceled .*ZETA");
+        startWex("order enter --dir D buy 1 ACME 10").expectFailure("has used the day's highest order ID");
+        assertThat(runWex("order mass-cancel --dir D --session 1").lines())
+                .hasSize(2)
+                .allMatch(line -> line.startsWith("mass-canceled"));
+    }
+
+    @Test
     void shouldStopFollowingReportsWhenItsOutputFails() throws IOException, InterruptedException {
         createCluster("");
         runWex("order enter --dir D buy 100 ACME 10");
@@ -78,5 +111,19 @@ class OrderIT extends SystemTestBase {
 
         assertThat(follower.getErrorStream()).asString(UTF_8).contains("cannot write to standard output");
         assertThat(follower.waitFor()).isOne();
+    }
+
+    /** A mass cancel of an empty book raises the mark of one partition, and never gets BUSY. */
+    private void useHighestOrderId(String symbol) {
+        ClusterConfig config = loadClusterConfig();
+        Endpoint gateway = config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER);
+        SessionOptions options =
+                new SessionOptions(List.of(gateway), config.accounts().get(0).credentials(), config.tradingDay());
+        try (EventLoop loop = new EventLoop(new SystemPlatform());
+                TradingSession session = new TradingSession(loop, options, report -> {})) {
+            loop.runUntil(session::isCaughtUp, 0);
+            session.massCancel(Long.MAX_VALUE, Symbols.encode(symbol));
+            loop.runUntil(() -> session.getUnansweredCount() == 0, 0);
+        }
     }
 }

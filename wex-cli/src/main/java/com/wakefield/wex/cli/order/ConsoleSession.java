@@ -46,6 +46,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private long lastProgressNs = loop.getNowNs();
     private String disconnectDetail = "";
     private @Nullable String refusal;
+    private boolean defersBusy;
+    private boolean isBusy;
 
     ConsoleSession(ClusterConfig config, Account account, Duration timeout, ReportPrinter printer) {
         this.partitionCount = config.getPartitionCount();
@@ -79,6 +81,13 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         }
     }
 
+    /** Like {@link #sendAndWait}, but returns false on a BUSY, which it does not print. */
+    boolean trySendAndWait(Consumer<TradingSession> request) {
+        defersBusy = true;
+        sendAndWait(request);
+        return !isBusy;
+    }
+
     @Override
     public void onStreamOpened(StreamOpenedDecoder stream) {
         unconfirmedPartitions.remove(stream.partition());
@@ -86,6 +95,10 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     @Override
     public void onReport(ReportDecoder report) {
+        if (defersBusy && report.reportType() == ReportType.BUSY) {
+            isBusy = true;
+            return;
+        }
         printer.printReport(report);
         lastProgressNs = loop.getClock().getMonotonicNs();
         if (report.requestId() == session.getNextRequestId() - 1 && REFUSALS.contains(report.reportType())) {

@@ -20,6 +20,9 @@ import picocli.CommandLine.Spec;
  * The options of an operator's request in a member's session. Each method logs in, sends it, audits it and logs out.
  */
 final class OperatorLogin {
+    /** Any pause of a node above 5 ms causes a BUSY, which guarantees that the order has had no effect. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
@@ -34,15 +37,25 @@ final class OperatorLogin {
         ClusterConfig config = sessionOption.loadConfig();
         Account account = findAccount(config);
         recordRequest(account);
-        try (ConsoleSession console = connect(config, account, sessionOption.getTimeout())) {
-            console.waitForAllPartitions();
-            console.sendAndWait(session -> {
-                if (session.getHighestOrderId() == Long.MAX_VALUE) {
-                    throw new IllegalStateException("session " + account.session()
-                            + " has used the day's highest order ID; only cancels remain possible");
+        Consumer<TradingSession> order = session -> {
+            if (session.getHighestOrderId() == Long.MAX_VALUE) {
+                throw new IllegalStateException("session " + account.session()
+                        + " has used the day's highest order ID; only cancels remain possible");
+            }
+            request.accept(session, session.getHighestOrderId() + 1);
+        };
+        // A gateway's BUSY uses up the ID only on that connection, so each attempt logs in again.
+        for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+            try (ConsoleSession console = connect(config, account, sessionOption.getTimeout())) {
+                console.waitForAllPartitions();
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    console.sendAndWait(order);
+                } else if (console.trySendAndWait(order)) {
+                    return;
+                } else {
+                    spec.commandLine().getErr().println("the exchange answered busy; sending the order again");
                 }
-                request.accept(session, session.getHighestOrderId() + 1);
-            });
+            }
         }
     }
 

@@ -99,6 +99,6 @@ public final class OrderCommand {
             @Parameters(paramLabel = "SYMBOL", arity = "0..1") @Nullable String symbolText) {
         login.requireExplicitSession();
         long symbol = symbolText == null ? Symbols.ALL : Symbols.encode(symbolText);
-        login.sendOrder((session, orderId) -> session.massCancel(orderId, symbol));
+        login.sendCancel(session -> session.massCancel(symbol));
     }
 }
