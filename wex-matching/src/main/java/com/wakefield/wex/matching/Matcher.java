@@ -41,7 +41,10 @@ final class Matcher {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
             return;
         }
-        if (!prepareSweep(session, request, Book.getOppositeSide(book, request.side), request.flags)) {
+        long oppositeSide = Book.getOppositeSide(book, request.side);
+        int limitKey = protections.getLimitKey(request, oppositeSide);
+        boolean isCrossing = BookSide.getBestKey(oppositeSide) <= limitKey;
+        if (isCrossing && !prepareSweep(session, request, oppositeSide, request.flags, limitKey)) {
             return;
         }
 
@@ -56,10 +59,10 @@ final class Matcher {
         Book.recordEvent(book, reports.getTimestampNs());
         reports.reportAccepted(session, book, order, price);
 
-        if (request.mayRest()) {
-            matchOrder(session, book, order, price, BookSide.toKey(Book.getOppositeSide(book, request.side), price));
-        } else {
-            matchImmediateOrder(session, request, book, order);
+        if (!request.mayRest()) {
+            matchImmediateOrder(session, request, book, order, limitKey);
+        } else if (isCrossing) {
+            matchOrder(session, book, order, price, limitKey);
         }
         if (Order.getOpenQuantity(order) > 0) {
             state.registerOrder(session, request.bucket, handle, order);
@@ -123,7 +126,10 @@ final class Matcher {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
             return;
         }
-        if (!prepareSweep(session, request, Book.getOppositeSide(book, Order.getSide(order)), Order.getFlags(order))) {
+        long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
+        int limitKey = BookSide.toKey(oppositeSide, request.price);
+        if (BookSide.getBestKey(oppositeSide) <= limitKey
+                && !prepareSweep(session, request, oppositeSide, Order.getFlags(order), limitKey)) {
             return;
         }
         long side = Book.getSide(book, Order.getSide(order));
@@ -160,23 +166,16 @@ final class Matcher {
     }
 
     /**
-     * Makes the checks that depend on the resting orders, and removes the covered orders that the enter or replace
-     * would reach, so that matching meets none. Returns false if it has refused the request instead.
+     * Makes the checks of an enter or replace that crosses the book, and removes the covered orders that it would
+     * reach, so that matching meets none. Returns false if it has refused the request instead.
      */
-    private boolean prepareSweep(Session session, Request request, long oppositeSide, int flags) {
-        boolean isOverLimit = meter.isOverLimit(session);
-        if (!isOverLimit && !state.hasCoveredOrders() && !protections.needsPreview(session, flags)) {
-            return true;
-        }
-        int limitKey = protections.getLimitKey(request, oppositeSide);
-        if (BookSide.getBestKey(oppositeSide) > limitKey) {
-            return true;
-        }
-        if (isOverLimit) {
+    private boolean prepareSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
+        if (meter.isOverLimit(session)) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }
-        return previewSweep(session, request, oppositeSide, flags, limitKey);
+        boolean needsPreview = state.hasCoveredOrders() || protections.needsPreview(session, flags);
+        return !needsPreview || previewSweep(session, request, oppositeSide, flags, limitKey);
     }
 
     private boolean previewSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
@@ -212,9 +211,8 @@ final class Matcher {
     }
 
     /** Trades an order that may not rest, and cancels its remainder. */
-    private void matchImmediateOrder(Session session, Request request, long book, long order) {
+    private void matchImmediateOrder(Session session, Request request, long book, long order, int limitKey) {
         long oppositeSide = Book.getOppositeSide(book, request.side);
-        int limitKey = protections.getLimitKey(request, oppositeSide);
         Reason reason = request.timeInForce == Request.FOK
                 ? protections.checkFillOrKill(session, request, oppositeSide, limitKey)
                 : Reason.NONE;

@@ -13,8 +13,8 @@ final class SweepMeter {
     private final MarketState state;
     private final ReportWriter reports;
 
-    /** The most resting orders or levels that one pass of the current request has visited. */
-    private int depth;
+    /** The most resting orders or levels that one pass of the current request has visited beyond the free ones. */
+    private int chargedCount;
 
     SweepMeter(MarketState state, ReportWriter reports) {
         this.state = state;
@@ -22,16 +22,18 @@ final class SweepMeter {
     }
 
     void recordPass(int visitedCount) {
-        depth = Math.max(depth, visitedCount);
+        int freeCount = state.rules.maxSweepOrders() / MarketRules.FREE_SWEEP_DIVISOR;
+        if (visitedCount - freeCount > chargedCount) {
+            chargedCount = visitedCount - freeCount;
+        }
     }
 
     /** Adds the passes since the last call to the debt of {@code session}. */
     void chargeSession(Session session) {
-        int chargedCount = depth - state.rules.maxSweepOrders() / MarketRules.FREE_SWEEP_DIVISOR;
-        depth = 0;
         if (chargedCount > 0) {
             session.sweepDebt = getDebt(session) + chargedCount;
             session.sweepDebtTimestampNs = reports.getTimestampNs();
+            chargedCount = 0;
         }
     }
 
