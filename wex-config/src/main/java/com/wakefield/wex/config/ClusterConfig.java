@@ -126,6 +126,21 @@ public record ClusterConfig(
                 revision);
     }
 
+    public ClusterConfig withSettings(ClusterSettings newSettings) {
+        return new ClusterConfig(
+                day,
+                newSettings,
+                nodes,
+                listings,
+                accounts,
+                clusterSecret,
+                tls,
+                members,
+                removedSessions,
+                startOfDayCommands,
+                revision);
+    }
+
     public int getPartitionCount() {
         return getNodes(NodeKind.REPLICA).stream()
                         .mapToInt(NodeConfig::partition)

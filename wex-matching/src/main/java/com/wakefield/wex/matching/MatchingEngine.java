@@ -36,6 +36,10 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         }
     }
 
+    /** The native memory of a resting order in the sparsest book, where each has its own level and trie node. */
+    public static final int MAX_BYTES_PER_ORDER =
+            Order.BYTES + OrderIndex.BYTES_PER_ORDER + Level.BYTES + PriceTrie.NODE_BYTES;
+
     private static final Session UNKNOWN_SESSION = new Session(0);
 
     private final MarketState state = new MarketState();

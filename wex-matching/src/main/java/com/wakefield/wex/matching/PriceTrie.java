@@ -21,7 +21,8 @@ import org.agrona.UnsafeApi;
  * </pre>
  */
 final class PriceTrie {
-    private static final int NODE_BYTES = 72;
+    static final int NODE_BYTES = 72;
+
     private static final int KEY_OFFSET = 0;
     private static final int DIGITS_OFFSET = 4;
     private static final int CHILDREN_OFFSET = 8;

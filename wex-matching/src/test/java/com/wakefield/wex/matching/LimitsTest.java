@@ -113,6 +113,22 @@ class LimitsTest extends EngineFixture {
     }
 
     @Test
+    void shouldStayWithinTheStatedMemoryPerOrderInTheSparsestBook() {
+        enterBuy(1, 1, "1.00");
+        long initialBytes = engine.getNativeMemoryBytes();
+        int orderCount = 4 * 4_096;
+
+        // Prices whose ticks differ in one bit of each hexadecimal digit give every trie node only two children.
+        for (int index = 0; index < orderCount; index++) {
+            int tick = 0x10_0000 + (index >> 3 << 12) + (index & 4) * 0x40 + (index & 2) * 8 + (index & 1);
+            enterSell(index + 1, 1, Prices.format(Prices.UNITS_PER_DOLLAR + (tick - Prices.UNITS_PER_DOLLAR) * 100));
+        }
+
+        assertThat((engine.getNativeMemoryBytes() - initialBytes) / orderCount)
+                .isBetween(150L, (long) MatchingEngine.MAX_BYTES_PER_ORDER);
+    }
+
+    @Test
     void shouldValueASellAtTheBidsThatItWouldHit() {
         setNotionalLimit(SELLER, "50000");
         enterBuy(1, 1_000, "400");

@@ -155,7 +155,7 @@ final class NodeRunner {
                         loop,
                         disk,
                         createStartConditions(),
-                        startConfig,
+                        MemoryPlan.fitToMachine(startConfig),
                         nodeConfig,
                         LogSizes.DEFAULTS,
                         matcherExecutor);

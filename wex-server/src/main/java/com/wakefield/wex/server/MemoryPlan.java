@@ -1,0 +1,50 @@
+package com.wakefield.wex.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.matching.MatchingEngine;
+import java.lang.management.ManagementFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fits the limit of open orders that a replica journals, when it is the primary, to its memory. All replicas match the
+ * same orders, so they would otherwise run out of memory together, and again at each replay.
+ */
+final class MemoryPlan {
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryPlan.class);
+
+    /** The heap, compiled code, log caches and socket buffers. */
+    private static final long BASE_BYTES = 550_000_000;
+
+    /** A snapshot is taken from a second matcher. */
+    private static final long BYTES_PER_ORDER = 2 * MatchingEngine.MAX_BYTES_PER_ORDER;
+
+    /** On a machine that is smaller than {@link #BASE_BYTES}, the orders may still take one part in this many. */
+    private static final int MIN_SHARE_DIVISOR = 8;
+
+    private MemoryPlan() {}
+
+    /** Uses the memory of this machine, or the limit of this process's control group if that is lower. */
+    static ClusterConfig fitToMachine(ClusterConfig config) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return config.withSettings(fitSettings(config.settings(), memoryBytes));
+    }
+
+    static ClusterSettings fitSettings(ClusterSettings settings, long memoryBytes) {
+        long orderCount = Math.max(memoryBytes - BASE_BYTES, memoryBytes / MIN_SHARE_DIVISOR) / BYTES_PER_ORDER;
+        if (orderCount >= settings.maxOpenOrders()) {
+            return settings;
+        }
+        LOG.warn(
+                "max_open_orders = {} needs {} bytes of memory, but this replica has {}; as the primary it allows {}",
+                settings.maxOpenOrders(),
+                BASE_BYTES + BYTES_PER_ORDER * settings.maxOpenOrders(),
+                memoryBytes,
+                orderCount);
+        return SettingsTable.replaceValue(settings, "max_open_orders", Long.toString(orderCount));
+    }
+}
