@@ -24,6 +24,7 @@ final class HistoryDigester implements HistoryListener {
     private final RequestTracker requests = new RequestTracker(findings);
     private final Long2ObjectHashMap<ReceivedStream> streams = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<FixSessionChecker> fixSessions = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<CancelFinalityChecker> cancelCheckers = new Int2ObjectHashMap<>();
     private long requestCount;
     private long reportCount;
 
@@ -61,7 +62,7 @@ final class HistoryDigester implements HistoryListener {
     @Override
     public void onRequest(int session, RequestDecoder request, long timeNs) {
         requestCount++;
-        requests.addRequest(session, request);
+        getCancelChecker(session).addRequest(requests.addRequest(session, request));
     }
 
     @Override
@@ -102,6 +103,9 @@ final class HistoryDigester implements HistoryListener {
                 && (!stream.predatesLatestLogin(report) || requests.hasRequest(report))) {
             request = requests.checkAnswer(report);
         }
+        if (receivingSession == report.session()) {
+            getCancelChecker(receivingSession).checkReport(report, request);
+        }
         // A FIX drop copy cannot tell which reports are answers.
         if (StreamHasher.needsRequest(report) || receivingSession != report.session()) {
             if (request == null) {
@@ -114,7 +118,11 @@ final class HistoryDigester implements HistoryListener {
     }
 
     private void checkGatewayReport(ReportDecoder report) {
-        requests.checkAnswer(report);
+        SentRequest request = requests.checkAnswer(report);
+        // A FIX gateway also refuses a cancel for a fault of its own fields, such as a repeated ClOrdID.
+        if (request != null && !fixSessions.containsKey(report.session())) {
+            getCancelChecker(report.session()).addUnsequencedAnswer(request);
+        }
         boolean isGatewayAnswer = switch (report.reportType()) {
             case BUSY, UNAVAILABLE, REJECTED, DUPLICATE -> true;
             case NOT_OPEN -> fixSessions.containsKey(report.session());
@@ -123,6 +131,10 @@ final class HistoryDigester implements HistoryListener {
         if (!isGatewayAnswer) {
             findings.addViolation(Promise.REPORT_SEQUENCE, "a matcher's report has no sequence: " + report);
         }
+    }
+
+    private CancelFinalityChecker getCancelChecker(int session) {
+        return cancelCheckers.computeIfAbsent(session, unused -> new CancelFinalityChecker(findings));
     }
 
     private ReceivedStream getOrOpenStream(int receivingSession, int session, int partition, Login login) {

@@ -36,7 +36,7 @@ final class RequestTracker {
         getRequests(session).partitions.add(partition);
     }
 
-    void addRequest(int session, RequestDecoder request) {
+    SentRequest addRequest(int session, RequestDecoder request) {
         SessionRequests requests = getRequests(session);
         SentRequest sent = new SentRequest(session, request, requests.partitions.size());
         requests.lowestRequestId = Math.min(requests.lowestRequestId, sent.requestId);
@@ -48,6 +48,7 @@ final class RequestTracker {
                 sent.firstCopy = earlierCopy.firstCopy;
             }
         }
+        return sent;
     }
 
     boolean hasRequest(ReportDecoder answer) {

@@ -63,6 +63,14 @@ final class SentRequest {
         return Requests.isCancel(action);
     }
 
+    boolean isMassCancel() {
+        return action == Action.MASS_CANCEL;
+    }
+
+    boolean isWholeCancel() {
+        return action == Action.CANCEL && quantity == 0;
+    }
+
     /** Returns whether {@code answer} repeats this request's main fields. */
     boolean matchesAnswer(ReportDecoder answer) {
         return answer.symbol() == symbol

@@ -172,7 +172,7 @@ class OrderPromisesTest {
         run.processRequest(run.sendCancel(BUYER, 1));
         run.processRequest(order);
 
-        assertViolates(run.checkWithJournals(), Promise.REQUEST_INTEGRITY);
+        assertViolates(run.checkWithJournals(), Promise.REQUEST_INTEGRITY, Promise.CANCEL_FINALITY);
     }
 
     @Test

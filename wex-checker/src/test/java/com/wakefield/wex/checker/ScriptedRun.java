@@ -10,9 +10,11 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
+import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -53,10 +55,14 @@ final class ScriptedRun {
     private long nowNs;
 
     ScriptedRun() {
+        this(MarketRules.VERSION);
+    }
+
+    ScriptedRun(int rulesVersion) {
         journalInput(
                 new StartDayInputEncoder(),
-                input -> input.rulesVersion(MarketRules.VERSION).maxOpenOrdersPerSession(Integer.MAX_VALUE));
-        journalInput(new SymbolRulesInputEncoder(), input -> input.symbol(ACME));
+                input -> input.rulesVersion(rulesVersion).maxOpenOrdersPerSession(Integer.MAX_VALUE));
+        listSymbol("ACME");
         startHistory();
     }
 
@@ -67,6 +73,11 @@ final class ScriptedRun {
             journalLogin(session);
             openStream(session, 0);
         }
+    }
+
+    long listSymbol(String name) {
+        journalInput(new SymbolRulesInputEncoder(), input -> input.symbol(Symbols.encode(name)));
+        return Symbols.encode(name);
     }
 
     void journalLogin(int session) {
@@ -158,11 +169,30 @@ final class ScriptedRun {
     }
 
     List<Report> journalRequest(Request request, int queuedUs) {
+        List<Report> reports = new ArrayList<>(startRequest(request, input -> input.queuedUs(queuedUs)));
+        reports.addAll(finishMassCancels());
+        return reports;
+    }
+
+    /** Journals {@code request}, with the other fields that {@code fields} sets, but no further mass cancel step. */
+    List<Report> startRequest(Request request, Consumer<OrderInputEncoder> fields) {
         undelivered.clear();
         journalInput(new OrderInputEncoder(), input -> {
-            input.session(request.session()).loginNumber(histories.size()).queuedUs(queuedUs);
+            fields.accept(input.session(request.session()).loginNumber(histories.size()));
             input.buffer().putBytes(input.request().offset(), request.bytes().byteArray());
         });
+        return List.copyOf(undelivered);
+    }
+
+    List<Report> journalDisconnect(int session) {
+        undelivered.clear();
+        journalInput(
+                new DisconnectInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
+        return List.copyOf(undelivered);
+    }
+
+    List<Report> finishMassCancels() {
+        undelivered.clear();
         while (exchange.hasUnfinishedMassCancel()) {
             journalInput(new ContinueInputEncoder(), input -> {});
         }
@@ -210,6 +240,7 @@ final class ScriptedRun {
                             LogRecord.HEADER_LENGTH + input.frame().capacity())
                     .order(ByteOrder.LITTLE_ENDIAN);
             entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity())
+                    .put(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT)
                     .putLong(LogRecord.POSITION_OFFSET, position)
                     .putLong(LogRecord.EPOCH_OFFSET, input.epoch())
                     .putLong(LogRecord.TIMESTAMP_OFFSET, input.timestampNs())

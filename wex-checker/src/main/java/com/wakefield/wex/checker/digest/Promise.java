@@ -16,6 +16,7 @@ public enum Promise {
     FEED_CATCH_UP("feeds catch up within one second"),
     QUEUE_LIMIT("no order is queued for more than 5 ms"),
     CANCEL_ADMISSION("no cancel is refused"),
+    CANCEL_FINALITY("no order takes effect or trades after its cancel"),
     ANSWERS("every request is answered");
 
     private final String statement;
