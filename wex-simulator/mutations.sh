@@ -61,6 +61,33 @@ check_mutation resend-an-id-that-got-busy RetryQueue \
 check_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'
 
+# Cancels and limits
+check_mutation cancel-keeps-the-mark RequestQueue \
+  'session.raiseMark(request.highestSentOrderId);
+        if (isDuplicate) {
+            reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
+        } else' 'if (isDuplicate) { reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE); } else'
+check_mutation match-expired-orders RequestQueue \
+  'request.isExpired' 'false'
+check_mutation mass-cancel-needs-a-new-id RequestQueue \
+  'request.firstLoginNumber == 0 &&' ''
+check_mutation retried-mass-cancel-reaches-later-orders LoginHistory \
+  'mark = marks.getLong(index);' ''
+check_mutation trade-with-covered-orders Matcher \
+  '&& !state.hasCoveredOrders()' ''
+check_mutation replace-a-covered-order Matcher \
+  'if (removeIfCovered(request, handle))' 'if (false)'
+check_mutation finish-the-oldest-mass-cancel-first MassCanceler \
+  'isRoundRobin = state.rules.hasImmediateMassCancels();' 'isRoundRobin = state.cancelingSessions.size() == 1;'
+check_mutation sweep-without-a-limit Matcher \
+  'visitedCount == state.rules.maxSweepOrders()' 'false'
+check_mutation never-charge-sweeps RequestQueue \
+  'sweepMeter.chargeSession(session);' ''
+check_mutation lose-the-sweep-debt-in-a-snapshot SnapshotCodec \
+  'session.sweepDebt = input.readLong();' 'input.readLong();'
+check_mutation no-total-order-limit MarketState \
+  '- orderIndex.getOrderCount();' ';'
+
 # Overload
 check_mutation refuse-cancels PendingInputQueue \
   'Requests.isCancel(' 'java.util.Objects.isNull('

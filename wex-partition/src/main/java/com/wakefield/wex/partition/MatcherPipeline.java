@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.EntryPipeline;
+import com.wakefield.wex.transport.FatalException;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private void checkNotFailed() {
         Throwable cause = failure;
         if (cause != null) {
-            throw new IllegalStateException("the matcher has failed: " + cause, cause);
+            throw new FatalException("the matcher has failed: " + cause, cause);
         }
     }
 

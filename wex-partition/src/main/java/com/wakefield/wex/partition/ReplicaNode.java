@@ -88,6 +88,11 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
         return replica;
     }
 
+    /** See {@link MatchingEngine#validateInvariants}. */
+    public void validateInvariants() {
+        replica.getDrainedStateMachine().getEngine().validateInvariants();
+    }
+
     @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);

@@ -35,7 +35,7 @@ record RunParameters(
                         Choices.pick(random, List.of(4_000, 16_000, 64_000, 1 << 30)),
                         Choices.pick(random, List.of(30, 1_000, 1_000)),
                         Choices.pick(random, List.of(100, 100_000, 100_000)),
-                        ClusterSettings.DEFAULTS.maxSweepOrders(),
+                        Choices.pick(random, List.of(4, 100, 25_000, 25_000)),
                         0,
                         0,
                         false,

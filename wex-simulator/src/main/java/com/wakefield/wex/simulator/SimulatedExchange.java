@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
@@ -96,6 +97,9 @@ final class SimulatedExchange implements AutoCloseable {
     /** Checks progress, now that faults and load have ended, and then every history against the journals. */
     void verify() {
         waitUntilRecovered();
+        for (ClusterNode replica : cluster.getNodes(NodeKind.REPLICA)) {
+            replica.runOnNode(node -> ((ReplicaNode) node).validateInvariants());
+        }
         verifyOrdersAreAccepted();
         waitForAll(subscribers, Subscriber::isCaughtUp, FEED_CATCH_UP_TIMEOUT, "showing the true books");
         waitUntilRecovered();
