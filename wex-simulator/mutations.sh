@@ -14,7 +14,7 @@ check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
 check_mutation truncate-to-commit-position BackupRole \
   'primary = candidate;' 'primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
-   if (commitPosition < journal.getEndPosition()) { truncateJournal(commitPosition); }'
+   if (commitPosition < journal.getEndPosition()) { journal.truncate(commitPosition); storage.getSyncer().onJournalTruncated(); }'
 
 # Elections and recovery
 check_mutation vote-while-recovering Election \
@@ -41,6 +41,54 @@ check_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
 check_mutation never-backfill-history LogRepairer \
   'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
+
+# Trading days
+check_mutation start-each-day-cold Replica \
+  'conditions.startsRecovered(options)' 'false'
+scenario=replication.NextDayTest#shouldNotOpenADayWithAReplicaThatWasRecovering \
+  check_mutation enter-a-day-recovered-after-recovering Replica \
+  'state.isRecovering() ? Optional.empty()' 'false ? Optional.empty()'
+scenario=replication.NextDayTest#shouldNotStayRecoveredWhenItStartsTheSameDayAgain \
+  check_mutation stay-recovered-on-the-same-day StartConditions \
+  'previous.day().precedes(options.day())' 'true'
+scenario=replication.NextDayTest#shouldNotStayRecoveredAsAnotherGeneration \
+  check_mutation stay-recovered-as-another-generation StartConditions \
+  'previous.getOwnGeneration() == options.getOwnGeneration()' 'true'
+check_mutation connect-across-days NodeIdentity \
+  'day.equals(other.day)' 'true'
+check_mutation delete-a-day-before-its-copy-is-durable DataRollover \
+  'target.syncDirectory();' ''
+scenario=replication.NextDayTest#shouldKeepThePreviousDayThroughAPowerLossAtEachStepOfARolloverToAnotherDevice \
+  check_mutation copy-a-day-without-a-sync DataRollover \
+  'copy.sync();' ''
+
+# Identity
+check_mutation accept-foreign-data DataIdentity \
+  '!equals(expected)' 'false'
+check_mutation accept-another-partition DataIdentity \
+  '!equals(expected)' '!day.equals(expected.day)'
+check_mutation refuse-an-earlier-day DataDirectory \
+  'stored.day().precedes(expected.day())' 'false'
+scenario=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+  check_mutation forget-that-the-day-has-begun StartRecord \
+  'hadStarted || writeStarted' 'writeStarted'
+scenario=replication.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecorded \
+  check_mutation serve-before-the-start-is-recorded StartRecord \
+  'return durable;' 'return true;'
+scenario=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
+  check_mutation elect-a-journal-short-of-a-saved-position Election \
+  '|| savedPosition > ownEnd.position()' ''
+scenario=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
+  check_mutation follow-without-comparing-checksums TruncationGuard \
+  'ownChecksum != primaryChecksum' 'false'
+scenario=replication.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
+  check_mutation truncate-recorded-entries TruncationGuard \
+  'position < savedPosition' 'false'
+scenario=replication.ForeignDataTest#shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded \
+  check_mutation truncate-an-epoch-with-inputs TruncationGuard \
+  'entry.getPayloadLength() > 0' 'false'
+check_mutation record-unsaved-entries-as-saved Storage \
+  'Math.min(savedPosition, syncer.getSyncedPosition())' 'syncer.getSyncedPosition()'
 
 # Sessions and retries
 check_mutation no-login-fence RequestQueue \

@@ -1,6 +1,9 @@
 package com.wakefield.wex.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.gateway.GatewayNode;
@@ -8,7 +11,13 @@ import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDeletedException;
+import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.ReplicaStoppedException;
+import com.wakefield.wex.replication.StartConditions;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.ForeignDataException;
+import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
@@ -16,6 +25,7 @@ import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import java.nio.file.NoSuchFileException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +40,17 @@ final class ClusterNode extends SupervisedProcess {
         REPAIRING
     }
 
+    /** {@code process} stands for the continuation of the process that ran on the previous day. */
+    private record DayChange(SimulatedProcess process, Optional<ReplicaOptions> recoveredAs) {}
+
     private final SimulatedCluster cluster;
     private NodeConfig config;
     private @Nullable Node node;
     private @Nullable Node stoppingNode;
+    private @Nullable ClusterDay nodeDay;
+    private @Nullable DayChange dayChange;
+    private boolean hasForeignDisk;
+    private boolean wasEverDamaged;
     private DataState dataState = DataState.INTACT;
     private boolean checksInvariants = true;
 
@@ -55,8 +72,52 @@ final class ClusterNode extends SupervisedProcess {
         return disk;
     }
 
+    /** Returns the parent of the directories of earlier days. */
+    SimulatedDisk getDataRoot() {
+        return getHost().getDisk("data-root");
+    }
+
+    /** Returns whether the disk is not known to be that of another day, partition or cluster. */
+    boolean hasOwnData() {
+        return !hasForeignDisk
+                && IdentityFile.read(getDisk())
+                        .filter(identity -> !identity.day().equals(cluster.getDay()))
+                        .isEmpty();
+    }
+
+    /** Makes a node that runs on an earlier day continue on the current one, as soon as its event loop runs. */
+    void enterCurrentDay(Consumer<SimulatedProcess> onEntry) {
+        runOnNode(running -> cluster.getSimulation().schedule(0, () -> {
+            if (node == running && !isOnCurrentDay()) {
+                Optional<ReplicaOptions> recoveredAs = running instanceof ReplicaNode replica
+                        ? replica.getReplica().findRecoveredOptions()
+                        : Optional.empty();
+                detachProcess().crash();
+                start();
+                dayChange = new DayChange(getProcess(), recoveredAs);
+                onEntry.accept(getProcess());
+            }
+        }));
+    }
+
+    /** Empties the disk and the archive of a stopped node, as an operator does. */
+    void removeAllData() {
+        getDisk().wipe();
+        getDisk().deleteTree(SegmentArchiver.DIRECTORY_NAME);
+        hasForeignDisk = false;
+    }
+
+    /** Records that the node may refuse its disk. */
+    void markForeign() {
+        hasForeignDisk = true;
+    }
+
+    boolean wasEverDamaged() {
+        return wasEverDamaged;
+    }
+
     boolean isReady() {
-        return node != null && node.isReady();
+        return node != null && isOnCurrentDay() && node.isReady();
     }
 
     boolean hasRole(Node.Role role) {
@@ -82,6 +143,7 @@ final class ClusterNode extends SupervisedProcess {
     /** Records that data was lost or corrupted. The mark remains until a later process is ready. */
     void markDamaged() {
         dataState = DataState.DAMAGED;
+        wasEverDamaged = true;
     }
 
     /** For tests that leave the fault model. */
@@ -115,16 +177,22 @@ final class ClusterNode extends SupervisedProcess {
         if (!isCurrent(process)) {
             return;
         }
-        Node started = createNode(process.getLoop());
+        boolean continuesProcess = dayChange != null && dayChange.process() == process;
+        Node started = createNode(
+                process.getLoop(), continuesProcess ? requireNonNull(dayChange).recoveredAs() : Optional.empty());
+        ClusterDay startedDay = cluster.getDay();
         node = started;
+        nodeDay = startedDay;
+        hasForeignDisk = false;
         if (isDamaged()) {
             dataState = DataState.REPAIRING;
         }
         Runnable replicaCheck = started instanceof ReplicaNode replicaNode
-                ? cluster.getMonitor(config.partition()).createCheck(process, replicaNode.getReplica())
+                ? cluster.getMonitor(config.partition())
+                        .createCheck(process, replicaNode.getReplica(), continuesProcess)
                 : () -> {};
         Runnable invariantCheck = () -> {
-            if (checksInvariants) {
+            if (checksInvariants && startedDay.equals(cluster.getDay())) {
                 replicaCheck.run();
             }
         };
@@ -146,13 +214,27 @@ final class ClusterNode extends SupervisedProcess {
         });
     }
 
-    private Node createNode(EventLoop loop) {
+    private boolean isOnCurrentDay() {
+        return cluster.getDay().equals(nodeDay);
+    }
+
+    private Node createNode(EventLoop loop, Optional<ReplicaOptions> recoveredAs) {
         ClusterConfig clusterConfig = cluster.getConfig();
+        DataIdentity identity = DataIdentity.forNode(clusterConfig, config);
+        DataDirectory directory = new DataDirectory(
+                getDisk(), getDataRoot(), getName(), cluster.getParameters().logSizes());
+        if (config.kind() == NodeKind.REPLICA) {
+            directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
+        } else {
+            directory.prepareForDerivedData(identity);
+        }
+        loop.setNodeIdentity(clusterConfig.getNodeIdentity(config));
         return switch (config.kind()) {
             case REPLICA ->
                 new ReplicaNode(
                         loop,
                         getDisk(),
+                        new StartConditions(getHost().getDisk("records-" + config.generation()), recoveredAs),
                         clusterConfig,
                         config,
                         cluster.getParameters().logSizes(),
@@ -178,6 +260,10 @@ final class ClusterNode extends SupervisedProcess {
         } else if (isDamaged()
                 && (failure instanceof DataDeletedException || failure.getCause() instanceof NoSuchFileException)) {
             RunLog.record(getName(), "stopped: its files were deleted");
+        } else if (failure instanceof ForeignDataException
+                && (hasForeignDisk || (isDamaged() && message.startsWith("the archive")))) {
+            RunLog.record(getName(), "stopped: its data is foreign");
+            removeAllData();
         } else if (isDamaged() && message.contains("is damaged; restart")) {
             RunLog.record(getName(), "stopped: an unsaved entry is damaged");
         } else {

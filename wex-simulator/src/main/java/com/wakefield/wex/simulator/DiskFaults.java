@@ -2,10 +2,13 @@ package com.wakefield.wex.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.transport.DiskFile;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,6 +41,19 @@ final class DiskFaults {
     void rollBackDisk(ClusterNode node) {
         SimulatedDisk.Image image = requireNonNull(diskImagesByNode.get(node.getName()));
         replaceDiskContent(node, disk -> disk.restoreImage(image));
+    }
+
+    /** Gives {@code replica} the disk of an earlier day, an earlier cluster or another partition, if there is one. */
+    void installForeignDisk(ClusterNode replica, SimulatedCluster cluster) {
+        List<SimulatedDisk.Image> images = new ArrayList<>(cluster.getEarlierDiskImages());
+        cluster.getNodes(NodeKind.REPLICA).stream()
+                .filter(other ->
+                        other.getConfig().partition() != replica.getConfig().partition() && !other.isDamaged())
+                .forEach(other -> images.add(other.getDisk().createImage()));
+        if (!images.isEmpty()) {
+            replaceDiskContent(replica, disk -> disk.restoreImage(Choices.pick(random, images)));
+            replica.markForeign();
+        }
     }
 
     /** The node keeps running on the damaged files, in half of the cases until after all faults have ended. */

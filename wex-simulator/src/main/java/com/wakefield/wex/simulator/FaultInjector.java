@@ -63,6 +63,7 @@ final class FaultInjector {
             case CLOCK_JUMP -> target.getHost().adjustWallClock(drawClockJumpNs());
             case EMPTY_DISK -> diskFaults.wipeDisk((ClusterNode) target);
             case OLD_DISK -> diskFaults.rollBackDisk((ClusterNode) target);
+            case FOREIGN_DISK -> diskFaults.installForeignDisk((ClusterNode) target, cluster);
             case BIT_FLIP -> diskFaults.flipBits((ClusterNode) target);
             case FULL_DISK -> diskFaults.fillDisk(((ClusterNode) target).getDisk());
             case SLOW_DISK -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), drawLatencyNs() / 4);
@@ -120,7 +121,7 @@ final class FaultInjector {
                     RETRY_AND_RECONNECT -> target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
-            case EMPTY_DISK, BIT_FLIP, DELETED_FILES -> mayLoseData(target);
+            case EMPTY_DISK, FOREIGN_DISK, BIT_FLIP, DELETED_FILES -> mayLoseData(target);
             case OLD_DISK -> mayLoseData(target) && diskFaults.hasImage((ClusterNode) target);
             case REPLACE_MACHINE -> mayLoseData(target) && target.isRunning();
             default -> true;

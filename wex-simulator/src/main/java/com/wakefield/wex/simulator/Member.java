@@ -90,7 +90,7 @@ final class Member extends SupervisedProcess {
         SessionOptions options = new SessionOptions(
                 cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
                 account.credentials(),
-                SimulatedCluster.TRADING_DAY,
+                cluster.getDay().tradingDay(),
                 random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
                 resumes ? getNewestSession().getSession().getStreamPositions() : List.of());
         String historyName = getName() + "#" + sessions.size();

@@ -56,8 +56,9 @@ final class PartitionMonitor {
     }
 
     /** Returns the check to run after each iteration of {@code process}, and when it ends. */
-    Runnable createCheck(SimulatedProcess process, Replica<?> replica) {
-        return new ReplicaCheck(process, replica);
+    Runnable createCheck(SimulatedProcess process, Replica<?> replica, boolean continuesPreviousDay) {
+        // A replica that enters the day for the first time has acknowledged nothing, so it has nothing to recover.
+        return new ReplicaCheck(process, replica, continuesPreviousDay ? 0 : getSavedPosition());
     }
 
     /**
@@ -71,7 +72,7 @@ final class PartitionMonitor {
         }
         int copyCount = 0;
         for (ClusterNode replica : replicas) {
-            if (loadEntries(replica, startPosition, end)) {
+            if (replica.hasOwnData() && loadEntries(replica, startPosition, end)) {
                 saveLoadedEntries(startPosition, end.position());
                 copyCount++;
             } else if (replica.isDamaged()) {
@@ -114,12 +115,13 @@ final class PartitionMonitor {
         private final SimulatedProcess process;
         private final String name;
         private final Replica<?> replica;
-        private final long savedPositionAtStart = getSavedPosition();
+        private final long savedPositionAtStart;
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
         private long appliedPosition;
 
-        ReplicaCheck(SimulatedProcess process, Replica<?> replica) {
+        ReplicaCheck(SimulatedProcess process, Replica<?> replica, long savedPositionAtStart) {
+            this.savedPositionAtStart = savedPositionAtStart;
             this.process = process;
             this.name = process.getHost().getName();
             this.replica = replica;

@@ -47,8 +47,11 @@ final class RandomScenario {
         RunParameters parameters = RunParameters.draw(simulation.getRandom());
         log.capture(simulation, () -> {
             RunLog.trace("simulator", parameters);
-            try (SimulatedExchange exchange = new SimulatedExchange(simulation, parameters)) {
-                new RandomScenario(simulation, exchange).runPhases();
+            try (simulation) {
+                EarlierDays earlierDays = new EarlierDays(new SimulatedCluster(simulation, parameters));
+                int dayCount = Choices.pick(simulation.getRandom(), List.of(0, 0, 0, 1, 1, 2, 3));
+                new RandomScenario(simulation, earlierDays.runDays(dayCount)).runPhases();
+                earlierDays.verifyPastJournals();
             }
         });
     }

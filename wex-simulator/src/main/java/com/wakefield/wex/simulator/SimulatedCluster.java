@@ -4,15 +4,18 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -25,7 +28,9 @@ final class SimulatedCluster {
     private final List<Listing> listings;
     private final List<Account> accounts;
     private final List<ClusterNode> nodes;
-    private final List<PartitionMonitor> monitors;
+    private final List<SimulatedDisk.Image> earlierDiskImages = new ArrayList<>();
+    private List<PartitionMonitor> monitors;
+    private ClusterDay day = new ClusterDay(1, 1, TRADING_DAY);
 
     SimulatedCluster(Simulation simulation, RunParameters parameters) {
         int partitionCount = parameters.nodeCounts().partitions();
@@ -39,7 +44,28 @@ final class SimulatedCluster {
         this.nodes = NodePlanner.planNodes(parameters.nodeCounts(), List.of("unassigned"), 1).stream()
                 .map(node -> new ClusterNode(this, simulation.getHost(node.name()), assignOwnHost(node, 1)))
                 .toList();
-        this.monitors = IntStream.range(0, partitionCount)
+        this.monitors = createMonitors();
+    }
+
+    ClusterDay getDay() {
+        return day;
+    }
+
+    /** Changes the cluster file. A running node stays on its day until {@link ClusterNode#enterCurrentDay}. */
+    void setDay(ClusterDay newDay) {
+        getNodes(NodeKind.REPLICA)
+                .forEach(replica -> earlierDiskImages.add(replica.getDisk().createImage()));
+        day = newDay;
+        monitors = createMonitors();
+    }
+
+    /** Returns the replicas' disks at the end of each earlier day, also of earlier clusters on these hosts. */
+    List<SimulatedDisk.Image> getEarlierDiskImages() {
+        return earlierDiskImages;
+    }
+
+    private List<PartitionMonitor> createMonitors() {
+        return IntStream.range(0, parameters.nodeCounts().partitions())
                 .mapToObj(partition -> new PartitionMonitor(
                         getReplicas(partition),
                         parameters.logSizes(),
@@ -65,6 +91,7 @@ final class SimulatedCluster {
         List<NodeConfig> nodeConfigs =
                 nodes.stream().map(ClusterNode::getConfig).toList();
         return new ClusterConfig(TRADING_DAY, parameters.settings(), nodeConfigs, listings, accounts, "cluster-secret")
+                .withDay(day)
                 .withMembers(parameters.members());
     }
 

@@ -43,9 +43,14 @@ final class SimulatedExchange implements AutoCloseable {
 
     /** Runs traders for the first {@code traderCount} sessions only. */
     SimulatedExchange(Simulation simulation, RunParameters parameters, int traderCount) {
-        this.simulation = simulation;
-        simulation.getNetwork().setSocketBufferBytes(parameters.socketBufferBytes());
-        cluster = new SimulatedCluster(simulation, parameters);
+        this(new SimulatedCluster(simulation, parameters), traderCount);
+    }
+
+    /** Starts new clients for the current day of {@code cluster}, and the nodes that are not running. */
+    SimulatedExchange(SimulatedCluster cluster, int traderCount) {
+        this.cluster = cluster;
+        this.simulation = cluster.getSimulation();
+        simulation.getNetwork().setSocketBufferBytes(cluster.getParameters().socketBufferBytes());
         traders = createMembers(AccessProtocol.NATIVE).limit(traderCount).toList();
         members = Stream.concat(
                         traders.stream(),

@@ -61,7 +61,7 @@ final class Subscriber extends SupervisedProcess {
         FeedOptions options = new FeedOptions(
                 cluster.drawEndpoints(NodeKind.RELAY, Service.FEED),
                 cluster.getConfig().getAccounts(AccessProtocol.FEED).get(0).credentials(),
-                SimulatedCluster.TRADING_DAY,
+                cluster.getDay().tradingDay(),
                 new Conflation(depth, Choices.pick(random, List.of(0, 0, 10, 100))));
         MemoryHistory history = new MemoryHistory(getName() + "#" + histories.size());
         histories.add(history);

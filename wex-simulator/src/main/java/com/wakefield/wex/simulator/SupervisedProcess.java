@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 abstract class SupervisedProcess {
     private final SimulatedHost host;
     private @Nullable SimulatedProcess process;
+    private boolean keptDown;
     private Runnable exitListener = () -> {};
 
     SupervisedProcess(SimulatedHost host) {
@@ -45,9 +46,14 @@ abstract class SupervisedProcess {
         exitListener = listener;
     }
 
+    /** While this is set, {@link #start} has no effect. */
+    final void setKeptDown(boolean keptDown) {
+        this.keptDown = keptDown;
+    }
+
     /** Starts a process unless one is running. */
     final void start() {
-        if (process == null) {
+        if (process == null && !keptDown) {
             SimulatedProcess started = host.startProcess();
             process = started;
             started.execute(() -> onStart(started));

@@ -25,7 +25,9 @@ class RandomScenarioTest {
                 .containsAll(Stream.of(Fault.values())
                         .map(fault -> "fault: " + fault)
                         .toList())
-                .contains("FILLED", "BUSY", "UNAVAILABLE", "DUPLICATE", "subscriber: stale book");
+                .contains("FILLED", "BUSY", "UNAVAILABLE", "DUPLICATE", "subscriber: stale book")
+                .contains(
+                        "day: the next day, with a replica down", "day: a new cluster", "stopped: its data is foreign");
     }
 
     @ParameterizedTest

@@ -9,9 +9,12 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 final class ScenarioRunner {
     private ScenarioRunner() {}
 
-    /** Takes {@code CLASS#METHOD}. If that test fails, prints the cause and exits with status 1. */
+    /**
+     * Takes {@code CLASS#METHOD}, or {@code PACKAGE.CLASS#METHOD} for a sibling package. If that test fails, prints the
+     * cause and exits with status 1.
+     */
     public static void main(String[] arguments) {
-        String methodName = ScenarioRunner.class.getPackageName() + "." + arguments[0];
+        String methodName = "com.wakefield.wex." + (arguments[0].contains(".") ? "" : "simulator.") + arguments[0];
         SummaryGeneratingListener listener = new SummaryGeneratingListener();
         LauncherFactory.create()
                 .execute(
