@@ -60,3 +60,14 @@ one's number, and replayed its reports. And a second close on the same day would
 A past day's directory has the live cluster's addresses and secrets. A command there fetched the newest files, overwrote that day's, and
 then acted on the live market. A marker file now makes it read-only. An ordinary copy of the directory from yesterday has no marker, and
 cannot be told from a backup, so a command also refuses to follow the cluster to another day unless `--day` names it.
+
+## Input files
+
+Three headers for the collar column, and a `members.csv` that had lost its rows, each turned a protection off without a message. Refusing
+every unknown column would refuse a screener's export, so only a column that resembles a missing one is refused. The first rule, one typing
+error in the first word, took `Dollar Volume` for `collar_percent`; the first letter must now match.
+
+Names that differ only in case are refused when they are added, not when a cluster's files are read, because existing clusters may have them.
+
+Of 594 variants of twelve input files, none crashed a reader and one was misread: a total row became a subscriber group. It is now refused.
+Integers in scientific notation, thousands separators and decimal commas stay refused, with line and cause.
