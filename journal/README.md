@@ -15,6 +15,9 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [order-path-latency](order-path-latency.md) | The changes that let one machine carry the surge, in the order in which they were tried |
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
+| [message-versions](message-versions.md) | Optional fields without a longer frame header |
+| [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
+| [event-loop-isolation](event-loop-isolation.md) | Exceptions, name lookups, descriptors, log floods and short timers |
 | [bad-peers](bad-peers.md) | Limits per connection, fuzzing and login storms |
 | [fix-gateway](fix-gateway.md) | Replicated FIX sessions, ClOrdIDs and the choice of library |
 | [fix-load](fix-load.md) | The FIX gateway's speed, and how its sessions are checked |

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The single thread of a node or client. Each iteration reads the ready sockets, runs due timers and agents, and then
  * writes each connection's output once. Batching therefore grows with load and needs no timer.
  *
- * <p>Only {@link #execute} is thread-safe. An exception other than a frame handler's {@code ProtocolException}
- * propagates to the caller: a node with a broken invariant must stop.
+ * <p>Only {@link #execute} is thread-safe. An exception propagates to the caller, because a node with a broken
+ * invariant must stop, unless it is a frame handler's {@code ProtocolException} or {@linkplain Network#listen concerns
+ * one accepted socket}.
  */
 public final class EventLoop implements AutoCloseable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
