@@ -85,6 +85,7 @@ final class FaultInjector {
             case STANDBY_LOGIN -> startStandby((Member) target);
             case RETRY_STORM -> exchange.getTraders().forEach(this::retryRecentRequests);
             case RETRY_AND_RECONNECT -> retryAndReconnect((Member) target);
+            case CANCEL_AND_RECONNECT -> cancelAndReconnect((Member) target);
             case OVERLOAD -> sendBurst((Member) target);
             case LARGE_MASS_CANCEL -> sendLargeMassCancel((Member) target);
         }
@@ -118,6 +119,7 @@ final class FaultInjector {
                     SLOW_WORKERS,
                     GRACEFUL_STOP,
                     STANDBY_LOGIN,
+                    CANCEL_AND_RECONNECT,
                     RETRY_AND_RECONNECT -> target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
@@ -251,6 +253,17 @@ final class FaultInjector {
         });
     }
 
+    /** Loses the answers to marketable orders, which expire while the replicas are paused, and to their cancels. */
+    private void cancelAndReconnect(Member trader) {
+        SimulatedProcess process = trader.getProcess();
+        cluster.getNodes(NodeKind.GATEWAY).forEach(gateway -> blockLink(gateway, trader));
+        Choices.pick(random, cluster.getMonitors()).getReplicas().stream()
+                .filter(SupervisedProcess::isRunning)
+                .forEach(replica -> pause(replica.getProcess()));
+        trader.getGenerator().drawCanceledOrders().forEach(trader::send);
+        undoSchedule.add(() -> process.resetConnections(1));
+    }
+
     /** A few bursts are large enough to fill a gateway's output buffer, and come from a member that is not reading. */
     private void sendBurst(Member trader) {
         if (random.nextInt(BURSTS_PER_FLOOD) > 0) {
@@ -261,11 +274,24 @@ final class FaultInjector {
         trader.sendRandomRequests(FLOOD_REQUEST_COUNT);
     }
 
+    /** The orders of one or two traders take several steps to remove, while another trader's orders reach them. */
     private void sendLargeMassCancel(Member trader) {
-        for (int count = 0; count < MarketRules.MASS_CANCEL_STEP_SIZE + 20; count++) {
-            trader.send(trader.getGenerator().drawRestingOrder());
+        for (Member owner : List.of(trader, Choices.pick(random, exchange.getTraders()))) {
+            RequestGenerator generator = owner.getGenerator();
+            long orderCount = simulation.drawLogUniform(MarketRules.MASS_CANCEL_STEP_SIZE + 20, 1_000);
+            for (int count = 0; count < orderCount; count++) {
+                owner.send(generator.drawRestingOrder());
+            }
+            owner.send(generator.createMassCancel(Symbols.ALL));
+            owner.sendRandomRequests(5);
+            owner.send(generator.drawSweep());
         }
-        trader.send(trader.getGenerator().createMassCancel(Symbols.ALL));
+        Member taker = Choices.pick(random, exchange.getTraders());
+        for (int count = 0; count < 10; count++) {
+            simulation.schedule(
+                    simulation.drawLogUniform(MILLISECOND_NS / 10, 10 * MILLISECOND_NS),
+                    () -> taker.send(taker.getGenerator().drawSweep()));
+        }
     }
 
     private long drawLatencyNs() {

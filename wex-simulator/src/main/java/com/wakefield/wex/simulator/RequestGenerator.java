@@ -92,6 +92,25 @@ final class RequestGenerator {
         return drawLimitOrder(symbols.get(0), random.nextInt(-40, -20), TimeInForce.DAY);
     }
 
+    /** Draws an order whose price reaches those of {@link #drawRestingOrder}. */
+    RequestDecoder drawSweep() {
+        Side side = drawSide();
+        int price = MID_PRICE + TICK * random.nextInt(20, 41) * (side == Side.BUY ? 1 : -1);
+        TimeInForce timeInForce = Choices.pick(random, List.of(TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK));
+        return createLimitOrder(symbols.get(0), side, drawQuantity() * random.nextInt(1, 200), price, timeInForce);
+    }
+
+    /** Draws marketable orders, and then a whole, partial or mass cancel of each. */
+    List<RequestDecoder> drawCanceledOrders() {
+        List<RequestDecoder> requests = new ArrayList<>();
+        for (long symbol : symbols) {
+            RequestDecoder order = drawLimitOrder(symbol, 12, TimeInForce.DAY);
+            requests.add(order);
+            requests.add(random.nextInt(4) == 0 ? createMassCancel(symbol) : createCancel(order, random.nextInt(2)));
+        }
+        return requests;
+    }
+
     private RequestDecoder drawLimitOrder(long symbol, int ticksThroughMid, TimeInForce timeInForce) {
         Side side = drawSide();
         int price = MID_PRICE + TICK * (side == Side.BUY ? ticksThroughMid : -ticksThroughMid);
