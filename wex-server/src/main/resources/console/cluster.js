@@ -21,6 +21,7 @@ export class Cluster {
   /** @type {ReplicaSet[]} */
   fixShards = [];
   dayEvents = new DayEvents();
+  #createdMs = performance.now();
 
   /** @param {TopologyEvent} topology */
   applyTopology(topology) {
@@ -50,6 +51,11 @@ export class Cluster {
   /** @returns {boolean} whether every node has sent a sample or is known to be down */
   isComplete() {
     return this.topology !== undefined && [...this.nodesByName.values()].every((node) => node.getState() !== "unknown");
+  }
+
+  /** @returns {boolean} whether every node has had the time for two samples, so that a sum of rates lacks none */
+  hasRates() {
+    return performance.now() - this.#createdMs > 2 * SAMPLE_INTERVAL_MS;
   }
 
   /**

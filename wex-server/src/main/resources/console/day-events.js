@@ -11,24 +11,24 @@ const START_OF_DAY_MS = 30_000;
 export class DayEvents {
   /** @type {DayEvent[]} */
   #events = [];
+  /** @type {Map<string, Element | undefined>} a row is created when it is first shown */
+  #rowsById = new Map();
   /** @type {Map<string, DayEvent>} */
   #lifecycleEventsByNode = new Map();
   #firstTimeMs = Number.POSITIVE_INFINITY;
 
   /** @param {DayEvent} event */
   addEvent(event) {
+    if (this.#rowsById.has(event.id)) {
+      return;
+    }
+    this.#rowsById.set(event.id, undefined);
     this.#events.push(event);
     this.#firstTimeMs = Math.min(this.#firstTimeMs, event.time_ms);
     const previous = this.#lifecycleEventsByNode.get(event.node);
     if (LIFECYCLE_KINDS.has(event.kind) && (previous === undefined || compareEvents(previous, event) < 0)) {
       this.#lifecycleEventsByNode.set(event.node, event);
     }
-  }
-
-  clear() {
-    this.#events = [];
-    this.#lifecycleEventsByNode.clear();
-    this.#firstTimeMs = Number.POSITIVE_INFINITY;
   }
 
   /** @returns {number} */
@@ -67,8 +67,14 @@ export class DayEvents {
   }
 
   /** @returns {Element[]} the newest first */
-  createRows() {
-    return this.#events.sort((left, right) => compareEvents(right, left)).map(createRow);
+  getRows() {
+    return this.#events
+      .sort((left, right) => compareEvents(right, left))
+      .map((event) => {
+        const row = this.#rowsById.get(event.id) ?? createRow(event);
+        this.#rowsById.set(event.id, row);
+        return row;
+      });
   }
 }
 

@@ -76,10 +76,9 @@ function applyEvent(event) {
 function applyHello(hello) {
   if (isDisconnected) {
     cluster = new Cluster();
+    renderedEventCount = undefined;
   }
-  cluster.dayEvents.clear();
   bookPanel = new BookPanel();
-  renderedEventCount = undefined;
   serverName = hello.server;
   synchronizeClock(hello.time_ms);
   lastAttemptMs = getNowMs();
@@ -131,7 +130,7 @@ function renderPage() {
   renderContent("book", bookPanel.createContent(cluster));
   if (renderedEventCount !== cluster.dayEvents.getCount()) {
     renderedEventCount = cluster.dayEvents.getCount();
-    renderContent("day-events", cluster.dayEvents.createRows());
+    getElement("day-events").replaceChildren(...cluster.dayEvents.getRows());
   }
 }
 

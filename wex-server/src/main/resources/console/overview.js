@@ -105,8 +105,8 @@ function computeTotals(cluster, windowMs) {
   const orderLatencies = mergeOrderLatencies(gateways, getNowMs() - windowMs);
   return {
     timeMs: (range.startMs + range.endMs) / 2,
-    requestRate: sumValues([sumRates(gateways, "requests", "", range), fixBusyRate]),
-    busyRate: sumValues([...busyRates, fixBusyRate]),
+    requestRate: cluster.hasRates() ? sumValues([sumRates(gateways, "requests", "", range), fixBusyRate]) : undefined,
+    busyRate: cluster.hasRates() ? sumValues([...busyRates, fixBusyRate]) : undefined,
     orderP50Us: findPercentile(orderLatencies, 0.5),
     orderP99Us: findPercentile(orderLatencies, 0.99),
     feedP50Us: findWorstLatencyUs(edgeNodes, "feed", "p50_us"),

@@ -29,9 +29,12 @@ export class ReplicaSet {
   /**
    * Backups stay ready only briefly without a primary, so a set with a ready node and no primary is changing it.
    *
-   * @returns {"healthy" | "maintenance" | "degraded" | "starting" | "unavailable"}
+   * @returns {"healthy" | "maintenance" | "degraded" | "starting" | "unavailable" | "unknown"}
    */
   getCondition() {
+    if (this.nodes.some((node) => node.getState() === "unknown")) {
+      return "unknown";
+    }
     const primary = this.findPrimary();
     const copyCount = primary?.getValue("journal_copies") ?? 0;
     const isServing = primary ? copyCount >= 2 : this.nodes.some((node) => node.getState() === "backup");

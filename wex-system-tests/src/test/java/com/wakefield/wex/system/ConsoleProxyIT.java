@@ -72,6 +72,7 @@ class ConsoleProxyIT extends ConsoleTestBase {
             browser.openPage("http://127.0.0.1:" + proxyPort + "/exchange/console");
 
             expectTheBookAndItsEarlierTrades();
+            expectTheBookOfASymbolThatIsListedLater();
             expectHalts();
             assertThat(browser.readLog()).isEmpty();
             expectYesterdayToVanishAfterAnOfflineNight(proxy);
@@ -105,6 +106,17 @@ class ConsoleProxyIT extends ConsoleTestBase {
         browser.waitForText("#trades", "earlier 10.00 20 3$");
         browser.waitForText("#book .ladder", "Bid size\\s+Bid\\s+Ask\\s+Ask size\\s+10.00\\s+890");
         browser.waitForText("#figures", "Trades today\\s+3\\s(?s).*Subscribers\\s+0");
+    }
+
+    private void expectTheBookOfASymbolThatIsListedLater() {
+        browser.findElement("input").sendKeys("NEWCO", Keys.ENTER);
+        browser.waitForText("#book", "NEWCO: unknown symbol");
+
+        runWex("admin list-symbol --dir D NEWCO 20");
+
+        browser.waitForText("#book h3", "(?s)NEWCO.*partition 0");
+        browser.findElement("input").sendKeys("ACME", Keys.ENTER);
+        browser.waitForText("#trades", "earlier 10.00 20 3$");
     }
 
     private void expectHalts() {
@@ -173,7 +185,7 @@ class ConsoleProxyIT extends ConsoleTestBase {
 
         killNodes(findNodes(node -> node.get("name").asText().matches("(fix-gateway|replica)-0-[01]")));
         browser.waitForText("#status", "FIX shard 0 unavailable");
-        browser.waitForText("#partition-0.unavailable", "3 symbols: .*ZETA");
+        browser.waitForText("#partition-0.unavailable", "4 symbols: .*ZETA");
         browser.waitForText("#halted-symbols", "^ZETA$");
         browser.saveScreenshots("outage");
     }

@@ -159,8 +159,9 @@ public final class Console {
                 "time_ms",
                 System.currentTimeMillis())));
         Watchers current = watchers == null ? startWatchers() : watchers;
-        current.nodes().sendState(page);
+        // The events come first, because they tell whether a node that does not answer has failed.
         eventStore.addReader(page);
+        current.nodes().sendState(page);
         current.books().addPage(page, symbol);
     }
 

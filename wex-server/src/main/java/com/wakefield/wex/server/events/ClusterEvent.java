@@ -20,9 +20,12 @@ import java.util.Optional;
 record ClusterEvent(String id, long timeMs, String kind, String cause, String node, String text) {
     private static final String TYPE = "event";
     private static final int VERSION = 1;
+    /** Bounds the memory of a day's events. The audit trail has a command's whole text. */
+    private static final int MAX_TEXT_LENGTH = 300;
 
     static ClusterEvent create(String id, long timeMs, Kind kind, String node, String text) {
-        return new ClusterEvent(id, timeMs, EnumNames.format(kind), EnumNames.format(kind.getCause()), node, text);
+        String shortText = text.length() > MAX_TEXT_LENGTH ? text.substring(0, MAX_TEXT_LENGTH) + "…" : text;
+        return new ClusterEvent(id, timeMs, EnumNames.format(kind), EnumNames.format(kind.getCause()), node, shortText);
     }
 
     /** Returns nothing for a line that is damaged, of another type or of another version. */

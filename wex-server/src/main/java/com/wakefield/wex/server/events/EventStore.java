@@ -19,7 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * nodes merge what they know in any order. Use it on the HTTP thread.
  */
 public final class EventStore implements AutoCloseable {
-    /** Past this count the oldest are dropped. All of them must fit in the output buffer of one stream. */
+    /** Past this count the oldest are dropped. */
     static final int MAX_EVENT_COUNT = 10_000;
 
     private static final Comparator<ClusterEvent> TIME_ORDER =
@@ -43,7 +43,7 @@ public final class EventStore implements AutoCloseable {
 
     /** Sends {@code reader} all events so far, and then each new one. */
     public void addReader(EventStream reader) {
-        events.forEach(event -> reader.sendEvent(event.formatJson()));
+        reader.sendBacklog(events.stream().map(ClusterEvent::formatJson).toList());
         readers.add(reader);
         reader.addCloseListener(() -> readers.remove(reader));
     }

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import org.agrona.CloseHelper;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpServerTest {
     private static final String OK_PREFIX = "HTTP/1.1 200";
     private static final String LARGE_EVENT = "é".repeat(100_000);
+    private static final int BACKLOG_COUNT = 2 * EventStream.MAX_PENDING_BYTES / LARGE_EVENT.length();
 
     private final EventStreams streams = new EventStreams();
     private final List<Socket> sockets = new ArrayList<>();
@@ -50,6 +52,13 @@ class HttpServerTest {
         server.getServer().addRoute("/error", exchange -> {
             throw new StackOverflowError("a defect in a route");
         });
+        server.getServer()
+                .addRoute(
+                        "/backlog",
+                        exchange -> streams.openStream(exchange).ifPresent(stream -> {
+                            stream.sendBacklog(Collections.nCopies(BACKLOG_COUNT, LARGE_EVENT));
+                            stream.sendEvent("live");
+                        }));
         server.startListening();
     }
 
@@ -152,6 +161,16 @@ class HttpServerTest {
         }
 
         assertThat(unread.getInputStream().readAllBytes().length).isLessThan(totalBytes);
+    }
+
+    @Test
+    void shouldNotDisconnectAStreamForTheSizeOfItsBacklog() throws InterruptedException {
+        BlockingQueue<String> events = server.followStream("/backlog");
+
+        for (int index = 0; index < BACKLOG_COUNT; index++) {
+            assertThat(events.take()).isEqualTo(LARGE_EVENT);
+        }
+        assertThat(events.take()).isEqualTo("live");
     }
 
     @Test
