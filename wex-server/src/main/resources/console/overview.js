@@ -100,7 +100,7 @@ function computeTotals(cluster, windowMs) {
   const gateways = cluster.getNodes("gateway");
   const edgeNodes = cluster.getFeedTiers().at(-1) ?? [];
   // An order that a FIX gateway refuses reaches no gateway.
-  const fixBusyRate = sumRates(cluster.getNodes("fix-gateway"), "fix_busy_replies", "", range);
+  const fixBusyRate = sumRates(cluster.getNodes("fix-gateway"), "fix_local_busy_replies", "", range);
   const busyRates = cluster.partitions.map((partition) => sumRates(gateways, "busy_replies", partition.index, range));
   const orderLatencies = mergeOrderLatencies(gateways, getNowMs() - windowMs);
   return {

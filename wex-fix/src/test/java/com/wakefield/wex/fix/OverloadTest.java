@@ -118,6 +118,7 @@ class OverloadTest {
         dropCopy.expectMessage("11=C|17=3-0-3");
         assertThat(RecordedMetrics.collectFrom(exchange.getNode(exchange.getFixPrimary())))
                 .containsEntry("fix_busy_replies", 1.0)
+                .containsEntry("fix_local_busy_replies", 0.0)
                 .containsEntry("fix_sessions", 2.0);
     }
 

@@ -23,6 +23,7 @@ final class RequestMeter {
     /** Four consecutive request IDs share a cache line. */
     private static final int GROUP_BITS = 2;
 
+    private static final int FRACTION_BITS = 8;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final long FREE = 0;
     /** A request that is this old has probably lost its connection, so another may take its slot. */
@@ -62,6 +63,15 @@ final class RequestMeter {
         }
     }
 
+    /**
+     * The requests that a pause has left in a socket arrived throughout that pause, so their times are spread evenly
+     * over it. Charging each the whole pause would overstate every percentile that falls on them.
+     */
+    private long estimateArrivalNs(long earliestArrivalNs) {
+        long fraction = (requestCount * HASH_MULTIPLIER) >>> (Long.SIZE - FRACTION_BITS);
+        return loop.getNowNs() - ((loop.getNowNs() - earliestArrivalNs) >> FRACTION_BITS) * fraction;
+    }
+
     private static int getSlotIndex(long key) {
         long group = ((key >>> GROUP_BITS) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS + GROUP_BITS);
         return 2 * (int) ((group << GROUP_BITS) | (key & ((1 << GROUP_BITS) - 1)));
@@ -83,9 +93,10 @@ final class RequestMeter {
             lastReplayedSequences[partition] = lastReportSequence;
         }
 
-        /** {@code arrivalNs} is a monotonic time. */
-        void onRequest(long requestId, long arrivalNs) {
+        /** {@code earliestArrivalNs} is the monotonic time since which the request may have waited in its socket. */
+        void onRequest(long requestId, long earliestArrivalNs) {
             requestCount++;
+            long arrivalNs = estimateArrivalNs(earliestArrivalNs);
             long key = keyOffset + requestId;
             int index = getSlotIndex(key);
             if (slots[index + 1] == FREE || arrivalNs - slots[index + 1] > SLOT_TIMEOUT_NS) {

@@ -86,6 +86,24 @@ class MetricsTest {
     }
 
     @Test
+    void shouldIncludeTheTimeThatRequestsWaitInTheSocketOfAPausedGateway() {
+        TestMember member = exchange.logIn(1);
+        SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
+
+        gateway.pause();
+        for (int orderId = 1; orderId <= 40; orderId++) {
+            member.getSession().cancel(orderId, ACME);
+            exchange.runForMs(1);
+        }
+        gateway.resume();
+        exchange.waitForAnswers(member);
+
+        assertThat(NANOSECONDS.toMillis(getOrderLatencies().getValueAtPercentile(50)))
+                .isBetween(17L, 25L);
+        assertThat(NANOSECONDS.toMillis(getOrderLatencies().getMaxValue())).isBetween(37L, 45L);
+    }
+
+    @Test
     void shouldCountNeitherFillsNorReplaysNorDropCopiesAsAnswers() {
         exchange.logIn(TestExchange.DROP_COPY_SESSION);
         TestMember member = exchange.logIn(1);

@@ -8,6 +8,7 @@ public final class FixCounters {
     long sentCount;
     long resentCount;
     long busyCount;
+    long localBusyCount;
     long sessionRejectCount;
     long refusedLogonCount;
     int sessionCount;
@@ -17,7 +18,8 @@ public final class FixCounters {
         sink.addCounter("fix_received_messages", "FIX messages received.", receivedCount);
         sink.addCounter("fix_sent_messages", "FIX messages sent for the first time.", sentCount);
         sink.addCounter("fix_resent_messages", "FIX messages sent for a ResendRequest.", resentCount);
-        sink.addCounter("fix_busy_replies", "Orders that the FIX gateway itself refused as busy.", busyCount);
+        sink.addCounter("fix_busy_replies", "Busy replies to FIX sessions, those of gateways included.", busyCount);
+        sink.addCounter("fix_local_busy_replies", "Orders that reached no gateway because of busy.", localBusyCount);
         sink.addCounter("fix_session_rejects", "Messages that got a session-level Reject.", sessionRejectCount);
         sink.addCounter("fix_refused_logons", "FIX connections closed without a valid Logon.", refusedLogonCount);
     }

@@ -227,8 +227,9 @@ final class SessionProtocol {
         if (server.getLimits().exceedsMemoryShare(account.session())) {
             session.restrictToCancels();
         }
-        DirectBuffer input =
-                server.getRequestParser().parse(fields, account.session(), refusedTag, isBusy(fields), logonTimeMs);
+        boolean busy = isBusy(fields);
+        server.getCounters().localBusyCount += busy ? 1 : 0;
+        DirectBuffer input = server.getRequestParser().parse(fields, account.session(), refusedTag, busy, logonTimeMs);
         server.getInputs().appendInput(input);
         server.getAdmission().onRequestAppended(batchArrivalNs);
     }

@@ -146,6 +146,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             expiredOrders.addLong(session.getSession());
             expiredOrders.addLong(request.requestId());
             expiredOrders.addLong(queuedUs);
+            counters.localBusyCount++;
         } else if (active != null) {
             active.getLink().send(request, firstLoginNumber, queuedUs);
         }
