@@ -48,6 +48,12 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-fix</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit.platform</groupId>
       <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>

@@ -12,6 +12,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.fix.session.FixCounters;
 import com.wakefield.wex.fix.session.FixDirectory;
+import com.wakefield.wex.fix.session.FixTls;
 import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
@@ -30,7 +31,6 @@ import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Socket;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** One of the three nodes of a FIX gateway shard. docs/fix-gateway.md describes the design. */
@@ -52,7 +52,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     private final EventLoop loop;
     private final FixState.Day day;
-    private final Optional<SSLContext> tlsContext;
+    private final @Nullable FixTls tls;
     private final Replica<FixState> replica;
     private final long maxStateBytes;
     private final FixPort port;
@@ -88,7 +88,10 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.day = new FixState.Day(
                 config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
         this.maxStateBytes = computeMaxStateBytes(config, node);
-        this.tlsContext = config.tls().createServerContext(Service.FIX);
+        this.tls = config.tls()
+                .createServerContext(Service.FIX)
+                .map(context -> new FixTls(context, loop.createWorker("tls-handshakes")))
+                .orElse(null);
         ReplicaOptions options = ReplicaOptions.forNode(config, node, logSizes, PAUSE_TOLERANCE_NS);
         this.replica = new Replica<>(loop, disk, options, conditions, FixState::new, new Listener());
         this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
@@ -211,7 +214,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
         @Override
         public void serveConnection(Socket socket) {
-            requireNonNull(server).accept(socket, tlsContext);
+            requireNonNull(server).accept(socket, tls);
         }
 
         @Override

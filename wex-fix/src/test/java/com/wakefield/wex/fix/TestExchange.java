@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.admin.ManagedNode;
@@ -18,6 +19,8 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.fix.state.FixState;
+import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
@@ -119,6 +122,17 @@ final class TestExchange implements AutoCloseable {
         getDisk(node).wipe();
         startNode(node);
         waitUntilReady();
+    }
+
+    void killAndRestart(NodeConfig node) {
+        getProcess(node).crash();
+        startNode(node);
+    }
+
+    SessionState getFixState(String username) {
+        FixState state = (FixState)
+                ((FixGatewayNode) getNode(getFixPrimary())).getReplica().getStateMachine();
+        return requireNonNull(state.findSession(getAccount(username).session()));
     }
 
     Node getNode(NodeConfig node) {

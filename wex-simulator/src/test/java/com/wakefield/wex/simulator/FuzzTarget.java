@@ -17,6 +17,8 @@ interface FuzzTarget extends AutoCloseable {
             factories.put(EnumNames.format(service), () -> new PortFuzzTarget(service));
         }
         factories.put("websocket-tls", WebSocketTlsFuzzTarget::new);
+        factories.put("fix", () -> new FixFuzzTarget(false));
+        factories.put("fix-tls", () -> new FixFuzzTarget(true));
         factories.put("admin", AdminFuzzTarget::new);
         factories.put("http", () -> new HttpFuzzTarget(false));
         factories.put("http-tls", () -> new HttpFuzzTarget(true));

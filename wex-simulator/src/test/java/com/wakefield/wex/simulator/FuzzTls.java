@@ -65,7 +65,9 @@ final class FuzzTls {
             TestCertificate certificate = TestCertificate.generate(file.getParent());
             Files.writeString(
                     file,
-                    certificate.formatTable("websocket") + certificate.formatTable("http"),
+                    certificate.formatTable("websocket")
+                            + certificate.formatTable("http")
+                            + certificate.formatTable("fix"),
                     StandardOpenOption.APPEND);
             return ClusterFile.read(file).tls();
         } catch (IOException e) {

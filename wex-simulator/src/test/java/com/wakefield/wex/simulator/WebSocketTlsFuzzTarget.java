@@ -1,7 +1,5 @@
 package com.wakefield.wex.simulator;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -11,11 +9,6 @@ import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawSocket;
 import com.wakefield.wex.transport.Endpoint;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +60,7 @@ final class WebSocketTlsFuzzTarget implements FuzzTarget {
         if ((input[0] & LOGIN_FLAG) == 0) {
             socket.send(bytes);
         } else {
-            TlsClient client = new TlsClient(socket, (input[0] & TLS_12_FLAG) != 0 ? "TLSv1.2" : "TLSv1.3");
+            FuzzTlsClient client = logIn(socket, (input[0] & TLS_12_FLAG) != 0 ? "TLSv1.2" : "TLSv1.3");
             Consumer<byte[]> sender = (input[0] & ENCRYPT_FLAG) != 0 ? client::send : socket::send;
             sender.accept(bytes);
         }
@@ -82,9 +75,9 @@ final class WebSocketTlsFuzzTarget implements FuzzTarget {
     @Override
     public void close() {
         try (ProbedExchange finished = probed) {
-            TlsClient client = new TlsClient(openSocket(), "TLSv1.3");
+            FuzzTlsClient client = logIn(openSocket(), "TLSv1.3");
             client.send(SampleMessages.encodeWebSocketText("{\"type\":\"subscribe\",\"symbols\":\"all\"}"));
-            client.waitForText("\"stale\":false");
+            waitForText(client, "\"stale\":false");
             finished.exchange.verify();
         }
     }
@@ -103,52 +96,16 @@ final class WebSocketTlsFuzzTarget implements FuzzTarget {
         new RelayNode(probed.simulation.startProcess(relay.host()).getLoop(), config, relay);
     }
 
-    /** Logs in when it is created. */
-    private final class TlsClient {
-        private final RawSocket socket;
-        private final EmbeddedChannel channel;
-        private final StringBuilder text = new StringBuilder();
-        private int decryptedLength;
+    private FuzzTlsClient logIn(RawSocket socket, String protocol) {
+        FuzzTlsClient client = new FuzzTlsClient(socket, protocol);
+        client.send(SampleMessages.encodeWebSocketUpgrade());
+        waitForText(client, " 101 ");
+        client.send(SampleMessages.encodeWebSocketLogin(probed.getCredentials(AccessProtocol.FEED, 0)));
+        waitForText(client, "logged_in");
+        return client;
+    }
 
-        TlsClient(RawSocket socket, String protocol) {
-            this.socket = socket;
-            SslHandler handler = new SslHandler(FuzzTls.createClientEngine(protocol));
-            handler.setHandshakeTimeoutMillis(0);
-            channel = new EmbeddedChannel(handler);
-            send(SampleMessages.encodeWebSocketUpgrade());
-            waitForText(" 101 ");
-            send(SampleMessages.encodeWebSocketLogin(probed.getCredentials(AccessProtocol.FEED, 0)));
-            waitForText("logged_in");
-        }
-
-        void send(byte[] bytes) {
-            channel.writeOutbound(Unpooled.wrappedBuffer(bytes));
-            exchangeBytes();
-        }
-
-        void waitForText(String expected) {
-            probed.simulation.runUntil(
-                    () -> {
-                        exchangeBytes();
-                        return text.indexOf(expected) >= 0;
-                    },
-                    RESPONSE_TIMEOUT);
-        }
-
-        private void exchangeBytes() {
-            String records = socket.getCloseText().substring(decryptedLength);
-            decryptedLength += records.length();
-            if (!records.isEmpty()) {
-                channel.writeInbound(Unpooled.wrappedBuffer(records.getBytes(ISO_8859_1)));
-            }
-            for (ByteBuf bytes = channel.readInbound(); bytes != null; bytes = channel.readInbound()) {
-                text.append(bytes.toString(ISO_8859_1));
-                bytes.release();
-            }
-            for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
-                socket.send(ByteBufUtil.getBytes(bytes));
-                bytes.release();
-            }
-        }
+    private void waitForText(FuzzTlsClient client, String expected) {
+        probed.simulation.runUntil(() -> client.hasReceived(expected), RESPONSE_TIMEOUT);
     }
 }

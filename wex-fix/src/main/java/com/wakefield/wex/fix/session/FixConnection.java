@@ -17,8 +17,6 @@ import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
 import java.nio.ByteBuffer;
-import java.util.Optional;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +35,9 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
     private String senderCompId = "";
     private boolean refused;
 
-    FixConnection(SessionServer server, Socket socket, Optional<SSLContext> tlsContext) {
+    FixConnection(SessionServer server, Socket socket, @Nullable FixTls tls) {
         this.server = server;
-        this.transport = new FixTransport(server.getLoop(), socket, tlsContext, this);
+        this.transport = new FixTransport(server.getLoop(), socket, tls, this);
         this.logonTimer =
                 server.getLoop().createTimer(() -> disconnect("no Logon within " + LOGON_TIMEOUT_SECONDS + " s"));
         logonTimer.schedule(SECONDS.toNanos(LOGON_TIMEOUT_SECONDS));

@@ -83,6 +83,10 @@ public final class FixDirectory {
         return requireNonNull(rulesByMember.get(account.member()));
     }
 
+    int getGatewayCount() {
+        return gateways.size();
+    }
+
     Endpoint getGateway(long index) {
         return gateways.get(Math.floorMod(index, gateways.size())).getEndpoint(Service.ORDER);
     }

@@ -57,6 +57,7 @@ final class NativeLink implements ConnectionHandler {
     private final Runnable reportListener;
     private final Timer retryTimer;
     private final Timer readTimer;
+    private final CancelWatchdog watchdog;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
     private final ReportDecoder report = new ReportDecoder();
@@ -66,6 +67,9 @@ final class NativeLink implements ConnectionHandler {
     private long gatewayIndex;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
     private long firstRequestId;
+    private long lastCancelRequestId;
+    private long connectNs;
+    private int timeoutCount;
     private int usedLoginNumber;
     private boolean loggedIn;
 
@@ -76,6 +80,7 @@ final class NativeLink implements ConnectionHandler {
         this.account = account;
         this.retryTimer = server.getLoop().createTimer(this::logIn);
         this.readTimer = server.getLoop().createTimer(this::updateReading);
+        this.watchdog = new CancelWatchdog(server.getLoop(), this::awaitsCancelAnswer);
         this.maxBacklogBytes =
                 account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
         this.replayEndsByPartition = new long[server.getDirectory().getPartitionCount()];
@@ -97,12 +102,17 @@ final class NativeLink implements ConnectionHandler {
     void connect() {
         close();
         FixDirectory directory = server.getDirectory();
+        connectNs = server.getLoop().getNowNs();
         connection = server.getLoop()
                 .connect(directory.getGateway(gatewayIndex), OPTIONS, directory.getNativeCredentials(account), this);
     }
 
     /** {@code queuedUs} is how long an order has waited in this shard. */
     void send(RequestDecoder request, int firstLoginNumber, int queuedUs) {
+        if (Requests.isCancel(request.action())) {
+            lastCancelRequestId = request.requestId();
+            watchdog.onCancelSent();
+        }
         if (loggedIn) {
             requireNonNull(connection)
                     .append(requestEncoder)
@@ -123,6 +133,10 @@ final class NativeLink implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection opened) {
+        timeoutCount = 0;
+        if (server.getDirectory().getGatewayCount() > 1) {
+            watchdog.watch(opened, server.getLoop().getNowNs() - connectNs);
+        }
         SessionState state = server.getState(account);
         state.getStreamPositions().appendResumeMessages(opened);
         int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
@@ -167,9 +181,18 @@ final class NativeLink implements ConnectionHandler {
                     account.credentials(),
                     LinkErrors.describeError(reason, message));
         }
+        timeoutCount = reason == DisconnectReason.TIMEOUT ? timeoutCount + 1 : 0;
+        if (timeoutCount >= server.getDirectory().getGatewayCount()
+                && server.getState(account).getPendingRequestCount() > 0) {
+            server.handOverIfCutOff();
+        }
         gatewayIndex++;
         retryTimer.schedule(retryDelayNs);
         retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+    }
+
+    private boolean awaitsCancelAnswer() {
+        return hasCapacity() && server.getState(account).isPending(lastCancelRequestId);
     }
 
     private void onReport(Frame frame) {
@@ -209,8 +232,12 @@ final class NativeLink implements ConnectionHandler {
         }
     }
 
+    private boolean hasCapacity() {
+        return server.getInputs().getBacklogBytes() <= maxBacklogBytes;
+    }
+
     private void updateReading() {
-        boolean hasCapacity = server.getInputs().getBacklogBytes() <= maxBacklogBytes;
+        boolean hasCapacity = hasCapacity();
         if (connection != null) {
             connection.setReadEnabled(hasCapacity);
             if (!hasCapacity) {

@@ -20,14 +20,17 @@ import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import javax.net.ssl.SSLContext;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a shard's FIX sessions while this node is the primary of one epoch. */
 public final class SessionServer implements FixState.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionServer.class);
+
     private final EventLoop loop;
     private final Replica<FixState> replica;
     private final FixState state;
@@ -76,8 +79,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         resumeSessions();
     }
 
-    public void accept(Socket socket, Optional<SSLContext> tlsContext) {
-        FixConnection connection = new FixConnection(this, socket, tlsContext);
+    public void accept(Socket socket, @Nullable FixTls tls) {
+        FixConnection connection = new FixConnection(this, socket, tls);
         connections.add(connection);
         unauthenticated.add(connection);
     }
@@ -175,6 +178,17 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     void removeConnection(FixConnection connection) {
         connections.remove(connection);
         unauthenticated.remove(connection);
+    }
+
+    /**
+     * Call this when requests are waiting and every order gateway has timed out. A backup may still reach one. A
+     * gateway that refuses connections is down, which no handover would change.
+     */
+    void handOverIfCutOff() {
+        if (sessions.values().stream().noneMatch(session -> session.getLink().isLoggedIn())) {
+            LOG.warn("no order gateway responds to this node; handing over");
+            replica.startHandover();
+        }
     }
 
     void schedule(MessageSender sender) {

@@ -146,8 +146,8 @@ final class RequestProcessor {
     }
 
     private void onNewOrder(SessionState session, FixRequestInputDecoder input, long key, short reason) {
-        // Storing a busy order would make refusing it nearly as expensive as accepting it.
-        if (reason == FixReason.BUSY.getCode()) {
+        // Storing a busy order would make refusing it nearly as expensive as accepting it. Without a key none is found.
+        if (reason == FixReason.BUSY.getCode() || key == ClOrdIdSet.NO_KEY) {
             sendReject(session, input, null, reason);
             return;
         }

@@ -88,6 +88,10 @@ public final class SessionState {
         return pendingRequests.size();
     }
 
+    public boolean isPending(long requestId) {
+        return pendingRequests.find(requestId) != null;
+    }
+
     /** Returns the native memory that the session's inputs have added. It may differ between nodes. */
     public long getMemoryBytes() {
         return memoryBytes;

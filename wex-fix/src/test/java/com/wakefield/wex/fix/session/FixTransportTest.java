@@ -11,7 +11,6 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
@@ -49,9 +48,7 @@ class FixTransportTest {
     /** Also gets past a socket's first two reads, which the network defers to an iteration that does not wait. */
     private Socket connectMember() throws IOException {
         Endpoint endpoint = loop.getNetwork()
-                .listen(
-                        new Endpoint("127.0.0.1", 0),
-                        socket -> new FixTransport(loop, socket, Optional.empty(), handler))
+                .listen(new Endpoint("127.0.0.1", 0), socket -> new FixTransport(loop, socket, null, handler))
                 .getEndpoint();
         Socket member = new Socket(endpoint.host(), endpoint.port());
         member.getOutputStream().write(0);

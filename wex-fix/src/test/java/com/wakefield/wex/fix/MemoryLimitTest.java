@@ -1,0 +1,90 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.fix.message.WexTags;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.RecordedMetrics;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Member 1 uses up its share of the shard's memory in each test. Member 2 must be able to trade afterwards. */
+class MemoryLimitTest {
+    private static final int MAX_STATE_BYTES = 400_000;
+    private static final int MAX_REQUEST_COUNT = 10_000;
+
+    private final TestExchange exchange =
+            new TestExchange(TestExchange.LOG_SIZES, Map.of("fix_state_bytes", Integer.toString(MAX_STATE_BYTES)));
+
+    @AfterEach
+    void verifyThatTheOtherMemberTrades() {
+        try (exchange) {
+            TestInitiator otherMember = exchange.logOn("fix-2");
+            otherMember.enterOrder("11=A");
+            otherMember.enterOrder("11=B");
+            assertThat(getStateBytes()).isLessThan(MAX_STATE_BYTES);
+        }
+    }
+
+    @Test
+    void shouldRefuseTheOrdersButNotTheCancelsOfTheLargestSessionThroughAFailover() {
+        TestInitiator member = exchange.logOn("fix-1");
+        Map<Integer, String> reply = Map.of();
+        for (int count = 0; count < MAX_REQUEST_COUNT && !reply.containsKey(WexTags.REASON_CODE); count++) {
+            member.sendOrder("11=" + count + "-without-a-counter");
+            reply = member.expectMessage("35=8");
+        }
+        assertThat(reply).containsEntry(WexTags.REASON_CODE, "104");
+        assertThat(getStateBytes()).isGreaterThan(MAX_STATE_BYTES / 2.0);
+
+        exchange.killAndWipe(exchange.getFixPrimary());
+        member.logOnWithReset();
+
+        for (int count = 0; count < 3_000; count++) {
+            member.sendOrder("11=" + count + "-past-the-limit");
+            member.expectMessage("150=8|5002=104");
+        }
+        member.send("35=F|11=cancel|41=0-without-a-counter");
+        member.expectMessage("150=4");
+    }
+
+    @Test
+    void shouldLimitTheClOrdIdsOfCancelsToo() {
+        TestInitiator member = exchange.logOn("fix-1");
+
+        for (int count = 0; count < MAX_REQUEST_COUNT; count++) {
+            member.send("35=F|41=unknown|11=" + count + "-without-a-counter");
+            member.expectMessage("35=9|5002=102");
+        }
+    }
+
+    @Test
+    void shouldLogOutADropCopyThatFollowsTooManyOpenOrders() {
+        TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
+        TradingSession session =
+                exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
+        exchange.waitUntil(session::isLoggedIn);
+
+        Map<Integer, String> message = Map.of();
+        for (int orderId = 1; orderId < MAX_REQUEST_COUNT && !message.containsKey(FIX44Tags.Text); orderId++) {
+            session.enter(orderId, Symbols.encode("ZETA"), Side.BUY, 1, Prices.parse("1"), TimeInForce.DAY);
+            message = dropCopy.expectMessage("");
+        }
+
+        assertThat(message.get(FIX44Tags.Text)).contains("exceeded its share");
+        dropCopy.reconnect();
+        dropCopy.sendLogon("");
+        dropCopy.expectLogout("exceeded its share");
+    }
+
+    private double getStateBytes() {
+        return RecordedMetrics.collectFrom(exchange.getNode(exchange.getFixPrimary()))
+                .get("fix_state_bytes");
+    }
+}
