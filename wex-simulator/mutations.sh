@@ -2,7 +2,26 @@
 
 # Saving entries
 check_mutation acknowledge-from-one-copy PrimaryRole \
-  'Math.min(acknowledgedPosition,' 'Math.max(acknowledgedPosition,'
+  'Math.min(storedPosition,' 'Math.max(storedPosition,'
+check_mutation count-one-backup-as-two PrimaryRole \
+  'Math.min(firstPosition, secondPosition)' 'Math.max(firstPosition, secondPosition)'
+check_mutation announce-an-unsynced-copy PrimaryRole \
+  'Math.max(storedPosition, state.getSavedPosition())' 'journal.getEndPosition()'
+scenario=StalledDiskScenarioTest#shouldAcknowledgeWithoutAGapWhileThePrimarysWritesBlock \
+  check_mutation wait-for-the-primarys-disk PrimaryRole \
+  'Math.max(backupsPosition,' 'Math.max(0,'
+check_mutation answer-a-recovery-with-the-synced-end ReplicaProtocol \
+  'JournalEnd end = storage.getJournalEnd();' 'JournalEnd end = storage.getSyncer().getSyncedEnd();'
+check_mutation vote-by-the-synced-end Election \
+  '.compareTo(storage.getJournalEnd())' '.compareTo(storage.getSyncer().getSyncedEnd())'
+check_mutation overwrite-the-unwritten-backlog Journal \
+  'getWrittenPosition() > maxBacklog' 'getWrittenPosition() < 0'
+check_mutation trust-the-page-cache-after-a-failed-sync Journal \
+  'rewriteEntries(durablePosition);' ''
+check_mutation vote-before-the-epoch-is-synced Election \
+  'granted && phase == VotePhase.VOTE' 'false'
+check_mutation win-before-the-epoch-is-synced Election \
+  'state.runWhenStored(() -> countVotes(round, voter));' 'countVotes(round, voter);'
 scenario=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
   check_mutation count-older-epochs-as-saved JournalIndex \
   'epoch == lastEpoch && position > lastEpochPosition' 'true'
@@ -10,7 +29,7 @@ scenario=ReplicationScenarioTest#shouldKeepNewlyCreatedSegmentsThroughAPowerLoss
   check_mutation skip-the-directory-sync SegmentFiles \
   'directory.getDisk().syncDirectory();' ''
 check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
-  'return syncBeforeAck ? syncedPosition' 'return false ? syncedPosition'
+  'return syncBeforeAck ? getSyncedPosition()' 'return false ? getSyncedPosition()'
 check_mutation truncate-to-commit-position BackupRole \
   'primary = candidate;' 'primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());

@@ -45,8 +45,8 @@ final class LogMaintainer {
     void poll(long nowNs) {
         surgeDetector.recordPosition(nowNs, storage.getJournal().getEndPosition());
         boolean surging = surgeDetector.isSurging(nowNs);
-        journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging);
-        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging);
+        journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging, journalCompressor.isBacklogFull());
+        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging, outputCompressor.isBacklogFull());
         journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()), surging);
         outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()), surging);
     }

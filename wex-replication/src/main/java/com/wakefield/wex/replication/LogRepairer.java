@@ -84,8 +84,12 @@ final class LogRepairer {
                 : finalPosition.getAsLong();
     }
 
-    /** Takes the next step toward a log that is intact up to {@code restoredPosition}. */
-    void poll(long nowNs, long restoredPosition, boolean surging) {
+    /**
+     * Takes the next step toward a log that is intact up to {@code restoredPosition}.
+     *
+     * @param paused whether to repair only what readers report, because a backfill writes raw segments
+     */
+    void poll(long nowNs, long restoredPosition, boolean surging, boolean paused) {
         if (nowNs < nextStepNs) {
             return;
         }
@@ -102,7 +106,7 @@ final class LogRepairer {
         if (damagedPosition >= 0) {
             requestRecords(damagedPosition);
         } else if (verifiedPosition < limitPosition) {
-            if (!surging || nowNs - lastVerificationNs >= SURGE_BATCH_INTERVAL_NS) {
+            if (!paused && (!surging || nowNs - lastVerificationNs >= SURGE_BATCH_INTERVAL_NS)) {
                 verifyBatch(verifiedPosition, limitPosition);
             }
         } else if (syncedPosition < verifiedPosition) {

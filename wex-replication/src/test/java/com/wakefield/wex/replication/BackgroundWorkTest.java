@@ -106,6 +106,26 @@ class BackgroundWorkTest {
         replicaSet.assertConvergence();
     }
 
+    @Test
+    void shouldRebuildOnADiskWithLittleSpareSpaceWhenTheCompressionLags() {
+        replicaSet.saveInputs(8_000);
+        replicaSet.finishBackgroundWork();
+        SimulatedDisk disk = backup.getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() * 5 / 4);
+        backup.crash();
+        disk.wipe();
+        disk.setFailingSyncs(name -> name.startsWith("compressing"));
+
+        backup.start();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(disk.getFreeBytes()).isGreaterThan(disk.getUsedBytes());
+        assertThat(backup.isServing()).isTrue();
+        disk.setFailingSyncs(name -> false);
+        replicaSet.finishBackgroundWork();
+        replicaSet.assertConvergence();
+    }
+
     private void saveHistory() {
         replicaSet.saveInputs(200);
         replicaSet.finishBackgroundWork();

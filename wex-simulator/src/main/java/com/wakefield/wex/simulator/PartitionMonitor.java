@@ -9,6 +9,7 @@ import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Disk;
 import java.util.HashMap;
@@ -148,7 +149,15 @@ final class PartitionMonitor {
                 if (other != null) {
                     throw new AssertionError("epoch " + epoch + " has two primaries: " + other.name + " and " + name);
                 }
+                if (syncBeforeAck
+                        && replicas.stream().filter(this::hasDurableVote).count() < REQUIRED_COPY_COUNT) {
+                    throw new AssertionError(name + " won epoch " + epoch + " before two votes were synced");
+                }
             }
+        }
+
+        private boolean hasDurableVote(ClusterNode voter) {
+            return voter.isDamaged() || ValueFile.read(voter.getDisk().createDurableView(), "epoch", 1)[0] >= epoch;
         }
 
         private void checkRecovery() {

@@ -38,9 +38,13 @@ abstract class ScriptedScenario {
     private final List<Report> reports = new ArrayList<>();
 
     ScriptedScenario() {
+        this(false);
+    }
+
+    ScriptedScenario(boolean syncBeforeAck) {
         NodeCounts counts = new NodeCounts(1, 2, 1, List.of(1));
         ClusterSettings settings = new ClusterSettings(
-                false,
+                syncBeforeAck,
                 ClusterSettings.DEFAULTS.replyPolicy(),
                 16_000,
                 100_000,

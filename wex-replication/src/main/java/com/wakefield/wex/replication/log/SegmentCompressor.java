@@ -73,8 +73,21 @@ public final class SegmentCompressor {
             runJob(suspendedJob);
         } else {
             long limitPosition = closedPosition;
-            submit(worker, () -> createJob(limitPosition), job -> job.ifPresentOrElse(this::runJob, this::finishRun));
+            submit(
+                    worker,
+                    () -> createJob(limitPosition),
+                    job -> job.ifPresentOrElse(this::runJob, () -> onNothingToCompress(limitPosition)));
         }
+    }
+
+    /** Returns whether the raw segments that wait for compression have used up their share of the disk. */
+    public boolean isBacklogFull() {
+        return closedPosition - lastJobPosition > Math.max(maxDeferredBytes, directory.getSegmentLength());
+    }
+
+    private void onNothingToCompress(long limitPosition) {
+        lastJobPosition = limitPosition;
+        finishRun();
     }
 
     private long computeMaxDeferredBytes() {
