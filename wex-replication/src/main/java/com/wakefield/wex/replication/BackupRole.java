@@ -85,6 +85,7 @@ final class BackupRole {
     }
 
     void doWork() {
+        journal.writeIfUnsynced();
         snapshotTransfer.poll();
         if (primary == null) {
             startFollowing();

@@ -125,6 +125,14 @@ public final class Journal extends CachedLog {
                         timestampNs,
                         index.getLastChecksum()));
         openPayloadLength = 0;
+        writeIfUnsynced();
+    }
+
+    /** Without {@code syncBeforeAck}, writes the entries that {@link #appendEntries} has collected, in one call. */
+    public void writeIfUnsynced() {
+        if (!syncBeforeAck) {
+            writer.writeUpTo(getEndPosition(), getLoopFiles(), getCache());
+        }
     }
 
     public void discardOpenEntry() {
@@ -216,7 +224,10 @@ public final class Journal extends CachedLog {
         }
         lastTimestampNs = entry.getTimestampNs();
         advanceEndPosition(length);
-        writer.onAppended(getEndPosition(), getLoopFiles(), getCache());
+        writer.onAppended(getEndPosition());
+        if (isBacklogFull()) {
+            writeIfUnsynced();
+        }
         preallocator.onAppended(getEndPosition());
     }
 }

@@ -82,7 +82,7 @@ public final class JournalSyncer implements AutoCloseable {
 
     /** Returns the position up to which this journal counts as a copy. */
     public long getStoredPosition() {
-        return syncBeforeAck ? getSyncedPosition() : journal.getEndPosition();
+        return syncBeforeAck ? getSyncedPosition() : journal.getWrittenPosition();
     }
 
     /** Returns whether the whole journal is synced and no thread uses its end. Only then may the end be moved. */

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.log;
 
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 
@@ -52,11 +53,8 @@ final class JournalWriter implements AutoCloseable {
     }
 
     /** Announces that the ring buffer holds the entries up to {@code position}. */
-    void onAppended(long position, SegmentFiles loopFiles, RecordBuffer loopRing) {
+    void onAppended(long position) {
         endPosition = position;
-        if (!syncBeforeAck) {
-            writeUpTo(position, loopFiles, loopRing);
-        }
     }
 
     /** Requires that the thread is not {@linkplain #isRunning running}. */
@@ -85,13 +83,19 @@ final class JournalWriter implements AutoCloseable {
         worker.execute(syncTask);
     }
 
-    private void writeUpTo(long limitPosition, SegmentFiles target, RecordBuffer source) {
+    /** Writes on the calling thread, to which {@code target} and {@code source} belong. */
+    void writeUpTo(long limitPosition, SegmentFiles target, RecordBuffer source) {
         for (long position = writtenPosition; position < limitPosition; position = writtenPosition) {
             int offset = (int) position & (ringLength - 1);
             int length = 0;
             // An entry that crosses the end of the ring continues in the margin, and its successor is at the start.
             while (position + length < limitPosition && offset + length < ringLength) {
-                length += source.getRecord(offset + length).getLength();
+                LogRecord entry = source.getRecord(offset + length);
+                if (entry.getPosition() != position + length) {
+                    throw new IllegalStateException(
+                            "the unwritten entry at position " + (position + length) + " was overwritten");
+                }
+                length += entry.getLength();
             }
             directory.supersedeCompressedSegments(position, position + length);
             source.store(target, offset, length);
