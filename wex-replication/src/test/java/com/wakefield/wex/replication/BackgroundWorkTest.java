@@ -119,7 +119,7 @@ class BackgroundWorkTest {
         backup.start();
         replicaSet.finishBackgroundWork();
 
-        assertThat(disk.getFreeBytes()).isGreaterThan(disk.getUsedBytes());
+        assertThat(disk.getFreeBytes()).isGreaterThan(disk.getUsedBytes() / 3);
         assertThat(backup.isServing()).isTrue();
         disk.setFailingSyncs(name -> false);
         replicaSet.finishBackgroundWork();

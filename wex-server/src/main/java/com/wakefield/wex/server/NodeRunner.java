@@ -109,21 +109,23 @@ final class NodeRunner {
         httpServices.collectGarbage();
         CpuAffinity affinity = pinThreads(matcherExecutor);
 
+        boolean hasLostData = false;
         try {
             loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
         } catch (DataDeletedException e) {
             LOG.error("{}; starting again to rebuild this replica from its peers", e.getMessage());
-            hasEnded = true;
+            hasLostData = true;
         }
-        if (!hasEnded) {
+        if (!hasEnded && !hasLostData) {
             drainNode(node);
         }
-        loop.getEventRecorder().recordEvent(Kind.STOP, hasEnded ? "has ended its trading day" : "has stopped");
+        String stopText = hasEnded ? "has ended its trading day" : "has stopped";
+        loop.getEventRecorder().recordEvent(Kind.STOP, hasLostData ? "has lost its files, and rebuilds" : stopText);
 
         admin.detachLoop();
         CloseHelper.closeAll(httpServices, loop, node, matcherExecutor, affinity);
         affinity.restoreProcess();
-        return node instanceof ReplicatedNode replicated
+        return !hasLostData && node instanceof ReplicatedNode replicated
                 ? replicated.getReplica().findRecoveredOptions()
                 : Optional.empty();
     }
