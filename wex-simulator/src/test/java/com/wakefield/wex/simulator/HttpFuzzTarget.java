@@ -3,6 +3,8 @@ package com.wakefield.wex.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.code_intelligence.jazzer.api.BugDetectors;
+import com.code_intelligence.jazzer.api.SilentCloseable;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.Listing;
@@ -55,6 +57,7 @@ final class HttpFuzzTarget implements FuzzTarget {
     private final ServerSocket otherPorts;
 
     private final int port;
+    private final SilentCloseable networkPermission;
     private final HttpFixture fixture;
     private int inputCount;
 
@@ -67,6 +70,12 @@ final class HttpFuzzTarget implements FuzzTarget {
             try (ServerSocket probe = new ServerSocket(0, 0, LOOPBACK)) {
                 port = probe.getLocalPort();
             }
+            int serverPort = port;
+            int otherPort = otherPorts.getLocalPort();
+            // Jazzer reports a connection to any other address as a finding.
+            networkPermission = BugDetectors.allowNetworkConnections((host, targetPort) ->
+                    (host.equals(LOOPBACK.getHostName()) || host.equals(LOOPBACK.getHostAddress()))
+                            && (targetPort == serverPort || targetPort == otherPort));
             ClusterConfig config = createConfig();
             Path dataDirectory = Files.createTempDirectory(Path.of("target"), "fuzz-http");
             fixture = new HttpFixture(config, config.getNodes(NodeKind.RELAY).get(0), dataDirectory);
@@ -101,7 +110,8 @@ final class HttpFuzzTarget implements FuzzTarget {
 
     @Override
     public void close() {
-        try (otherPorts;
+        try (networkPermission;
+                otherPorts;
                 fixture) {
             verifyServer();
         } catch (IOException e) {
