@@ -20,6 +20,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [event-loop-isolation](event-loop-isolation.md) | Exceptions, name lookups, descriptors, log floods and short timers |
 | [bad-peers](bad-peers.md) | Limits per connection, fuzzing and login storms |
 | [fix-gateway](fix-gateway.md) | Replicated FIX sessions, ClOrdIDs and the choice of library |
+| [fix-validation](fix-validation.md) | Validating FIX from the dictionary, and which fields have no effect |
+| [fix-session-state](fix-session-state.md) | Sequence resets that lose no fill, exact ClOrdIDs, and the limits of a shard |
 | [fix-load](fix-load.md) | The FIX gateway's speed, and how its sessions are checked |
 
 ## Storage and recovery

@@ -1,5 +1,8 @@
 # The FIX gateway
 
+The parser, the ClOrdID set and the queueing limit described here have been replaced; see [fix-validation](fix-validation.md) and
+[fix-session-state](fix-session-state.md).
+
 ## Problem
 
 A FIX session has one sequence over all symbols, so the merge order of the partitions' reports has to outlive a machine, together

@@ -101,7 +101,7 @@ final class HistoryDigester implements HistoryListener {
         if (report.requestId() != 0
                 && receivingSession == report.session()
                 && (!stream.predatesLatestLogin(report) || requests.hasRequest(report))) {
-            request = requests.checkAnswer(report);
+            request = requests.checkAnswer(report, fixSessions.containsKey(report.session()));
         }
         if (receivingSession == report.session()) {
             getCancelChecker(receivingSession).checkReport(report, request);
@@ -118,7 +118,7 @@ final class HistoryDigester implements HistoryListener {
     }
 
     private void checkGatewayReport(ReportDecoder report) {
-        SentRequest request = requests.checkAnswer(report);
+        SentRequest request = requests.checkAnswer(report, fixSessions.containsKey(report.session()));
         // A FIX gateway also refuses a cancel for a fault of its own fields, such as a repeated ClOrdID.
         if (request != null && !fixSessions.containsKey(report.session())) {
             getCancelChecker(report.session()).addUnsequencedAnswer(request);

@@ -57,7 +57,7 @@ final class RequestTracker {
 
     /** Checks {@code answer} against its request, and returns that request if it is still known. */
     @Nullable
-    SentRequest checkAnswer(ReportDecoder answer) {
+    SentRequest checkAnswer(ReportDecoder answer, boolean overFix) {
         SessionRequests requests = getRequests(answer.session());
         SentRequest sent = requests.byRequestId.get(answer.requestId());
         if (sent == null) {
@@ -65,7 +65,7 @@ final class RequestTracker {
             return null;
         }
         ReportType type = answer.reportType();
-        if (answer.reportSequence() != 0 && !sent.matchesAnswer(answer)) {
+        if (answer.reportSequence() != 0 && !sent.matchesAnswer(answer, overFix)) {
             findings.addViolation(Promise.REQUEST_INTEGRITY, sent + " was answered with " + answer);
         }
         if (!sent.isCancel()) {

@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +73,13 @@ final class SentRequest {
     }
 
     /** Returns whether {@code answer} repeats this request's main fields. */
-    boolean matchesAnswer(ReportDecoder answer) {
+    boolean matchesAnswer(ReportDecoder answer, boolean overFix) {
+        // FIX amends the quantity of a replace that leaves nothing open to what has filled.
+        boolean isAmended = overFix && answer.reportType() == ReportType.REPLACED && answer.leavesQuantity() == 0;
+        boolean matchesQuantity = isAmended ? answer.quantity() >= quantity : answer.quantity() == quantity;
         return answer.symbol() == symbol
                 && (action == Action.CANCEL ? answer.firstOrderId() : answer.orderId()) == orderId
-                && (isCancel() || (answer.quantity() == quantity && answer.price() == price));
+                && (isCancel() || (matchesQuantity && answer.price() == price));
     }
 
     @Override

@@ -67,6 +67,25 @@ class FixPromisesTest {
     }
 
     @Test
+    void shouldAcceptAReplaceWhoseQuantityIsAmendedToWhatHasFilled() {
+        int price = enterOrder(1).getDecoder().price();
+        deliverEvent(buyShares(1));
+        Request replace = run.sendRequest(
+                FIX_SESSION,
+                request -> request.action(Action.REPLACE)
+                        .orderId(2)
+                        .firstOrderId(1)
+                        .quantity(5)
+                        .price(price));
+        Report answer = forwardRequest(replace).get(0);
+        answer.getEncoder().quantity(10).previousOrderId(1);
+        deliverEvent(answer);
+
+        assertClean(run.checkWithJournals());
+        assertClean(run.checkWithoutJournals());
+    }
+
+    @Test
     void shouldCatchALostFill() {
         enterOrder(1);
         buyShares(1);
@@ -179,9 +198,10 @@ class FixPromisesTest {
         Request forwarded = new Request(
                 FIX_SESSION, new UnsafeBuffer(request.bytes().byteArray().clone()));
         RequestEncoder encoder = forwarded.getEncoder().requestId(sent.requestId() + idOffset);
-        if (sent.action() == Action.CANCEL) {
+        if (sent.action() != Action.ENTER) {
             encoder.firstOrderId(sent.firstOrderId() + idOffset);
-        } else {
+        }
+        if (sent.action() != Action.CANCEL) {
             encoder.orderId(sent.orderId() + idOffset);
         }
         return run.journalRequest(forwarded);
