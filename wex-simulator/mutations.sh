@@ -141,7 +141,7 @@ check_mutation mass-cancel-needs-a-new-id RequestQueue \
 check_mutation retried-mass-cancel-reaches-later-orders LoginHistory \
   'mark = marks.getLong(index);' ''
 check_mutation trade-with-covered-orders Matcher \
-  '&& !state.hasCoveredOrders()' ''
+  '|| state.hasCoveredOrders()' ''
 check_mutation replace-a-covered-order Matcher \
   'if (removeIfCovered(request, handle))' 'if (false)'
 check_mutation finish-the-oldest-mass-cancel-first MassCanceler \
@@ -151,7 +151,9 @@ check_mutation sweep-without-a-limit Matcher \
 check_mutation never-charge-sweeps RequestQueue \
   'sweepMeter.chargeSession(session);' ''
 check_mutation lose-the-sweep-debt-in-a-snapshot SnapshotCodec \
-  'session.sweepDebt = input.readLong();' 'input.readLong();'
+  'session.sweepDebt.read(input);' 'new SweepDebt(1).read(input);'
+check_mutation no-sweep-debt-of-the-partition SweepMeter \
+  'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
 check_mutation no-total-order-limit MarketState \
   '- orderIndex.getOrderCount();' ';'
 

@@ -89,10 +89,8 @@ final class MarketControl {
     private void onPartitionRules(PartitionRulesInputDecoder input) {
         int previousVersion = state.rules.version();
         state.rules = PartitionRules.decode(input);
-        for (Session session : state.getSessions()) {
-            session.sweepDebt = 0;
-            session.sweepDebtTimestampNs = 0;
-        }
+        state.sweepDebt.clear();
+        state.getSessions().forEach(session -> session.sweepDebt.clear());
         if (previousVersion == MarketRules.MIN_VERSION && state.rules.version() > previousVersion) {
             upgradeState();
         }

@@ -44,6 +44,8 @@ final class MarketState implements AutoCloseable {
      */
     final Queue<Session> cancelingSessions = new ArrayDeque<>();
 
+    final SweepDebt sweepDebt = new SweepDebt(MarketRules.PARTITION_SWEEPS_PER_PERIOD);
+
     PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
     int tradingDay;
     int partition;

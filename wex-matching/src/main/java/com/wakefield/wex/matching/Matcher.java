@@ -170,18 +170,22 @@ final class Matcher {
      * reach, so that matching meets none. Returns false if it has refused the request instead.
      */
     private boolean prepareSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
-        if (meter.isOverLimit(session)) {
+        if (meter.isOverLimit(session.sweepDebt)) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }
-        boolean needsPreview = state.hasCoveredOrders() || protections.needsPreview(session, flags);
+        boolean needsPreview = meter.isOverLimit(state.sweepDebt)
+                || state.hasCoveredOrders()
+                || protections.needsPreview(session, flags);
         return !needsPreview || previewSweep(session, request, oppositeSide, flags, limitKey);
     }
 
     private boolean previewSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
         int quantity = OrderFlags.isPostOnly(flags) ? 1 : request.quantity;
-        preview.simulateSweep(session, flags, quantity, oppositeSide, limitKey);
-        if (preview.coveredCount > state.rules.maxSweepOrders()) {
+        boolean isPartitionOverLimit = meter.isOverLimit(state.sweepDebt);
+        int maxCount = isPartitionOverLimit ? meter.getFreeCount() : state.rules.maxSweepOrders();
+        preview.simulateSweep(session, flags, quantity, oppositeSide, limitKey, maxCount);
+        if (preview.coveredCount > maxCount || (isPartitionOverLimit && preview.exceedsMaxCount)) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }

@@ -79,11 +79,11 @@ final class Protections {
         if (!mayExceedSweepLimit && session.resolveSelfTradeFlags(request.flags) == OrderFlags.NONE) {
             return Reason.NONE;
         }
-        preview.simulateSweep(session, request.flags, request.quantity, oppositeSide, limitKey);
+        preview.simulateSweep(session, request.flags, request.quantity, oppositeSide, limitKey, maxOrderCount);
         if (preview.filledQuantity == request.quantity) {
             return Reason.NONE;
         }
-        return preview.exceedsSweepLimit ? Reason.SWEEP_LIMIT : Reason.SELF_TRADE;
+        return preview.exceedsMaxCount ? Reason.SWEEP_LIMIT : Reason.SELF_TRADE;
     }
 
     private long getBookNotionalLimit(Session session) {

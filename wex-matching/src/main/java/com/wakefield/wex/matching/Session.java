@@ -35,11 +35,7 @@ final class Session {
 
     final LoginHistory loginHistory = new LoginHistory();
     final MassCancelQueue massCancels = new MassCancelQueue();
-
-    /** The {@link SweepMeter}'s count as of {@link #sweepDebtTimestampNs}. */
-    long sweepDebt;
-
-    long sweepDebtTimestampNs;
+    final SweepDebt sweepDebt = new SweepDebt(1);
 
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;

@@ -286,13 +286,13 @@ final class SnapshotCodec {
     private void writeFormat3Fields(DataOutput output) throws IOException {
         output.writeInt(state.rules.maxOpenOrders());
         output.writeInt(state.rules.maxSweepOrders());
+        state.sweepDebt.write(output);
         for (OrderBook book : state.books) {
             output.writeBoolean(book.isDelisted);
             output.writeLong(book.referenceTradeCount);
         }
         for (Session session : state.getSessions()) {
-            output.writeLong(session.sweepDebt);
-            output.writeLong(session.sweepDebtTimestampNs);
+            session.sweepDebt.write(output);
             session.loginHistory.write(output);
         }
     }
@@ -300,14 +300,14 @@ final class SnapshotCodec {
     private void readFormat3Fields(DataInput input) throws IOException {
         state.rules = new PartitionRules(
                 state.rules.version(), state.rules.maxOpenOrdersPerSession(), input.readInt(), input.readInt());
+        state.sweepDebt.read(input);
         for (OrderBook book : state.books) {
             book.isDelisted = input.readBoolean();
             book.referenceTradeCount = input.readLong();
             state.updateRestrictions(book);
         }
         for (Session session : state.getSessions()) {
-            session.sweepDebt = input.readLong();
-            session.sweepDebtTimestampNs = input.readLong();
+            session.sweepDebt.read(input);
             session.loginHistory.read(input);
         }
     }

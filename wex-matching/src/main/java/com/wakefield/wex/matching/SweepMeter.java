@@ -3,13 +3,10 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.protocol.MarketRules;
 
 /**
- * Limits the share of the matcher's time that one session's sweeps take, with a leaky bucket on the journal's
- * timestamps. A gateway cannot do this: it would learn the cost of an order only after journaling thousands more.
+ * Limits the share of the matcher's time that deep sweeps take, for each session and in total. A gateway cannot do
+ * this: it would learn the cost of an order only after journaling thousands more.
  */
 final class SweepMeter {
-    /** After this time any debt is 0. Clamping to it prevents an overflow. */
-    private static final long MAX_ELAPSED_NS = 10 * MarketRules.SWEEP_DEBT_PERIOD_NS;
-
     private final MarketState state;
     private final ReportWriter reports;
 
@@ -21,30 +18,27 @@ final class SweepMeter {
         this.reports = reports;
     }
 
+    /** Returns the number of resting orders that a request may visit without adding to a debt. */
+    int getFreeCount() {
+        return state.rules.maxSweepOrders() / MarketRules.FREE_SWEEP_DIVISOR;
+    }
+
     void recordPass(int visitedCount) {
-        int freeCount = state.rules.maxSweepOrders() / MarketRules.FREE_SWEEP_DIVISOR;
-        if (visitedCount - freeCount > chargedCount) {
-            chargedCount = visitedCount - freeCount;
+        if (visitedCount - getFreeCount() > chargedCount) {
+            chargedCount = visitedCount - getFreeCount();
         }
     }
 
-    /** Adds the passes since the last call to the debt of {@code session}. */
+    /** Adds the passes since the last call to the debts of {@code session} and of the partition. */
     void chargeSession(Session session) {
         if (chargedCount > 0) {
-            session.sweepDebt = getDebt(session) + chargedCount;
-            session.sweepDebtTimestampNs = reports.getTimestampNs();
+            session.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
+            state.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
             chargedCount = 0;
         }
     }
 
-    boolean isOverLimit(Session session) {
-        return session.sweepDebt > state.rules.maxSweepOrders() && getDebt(session) > state.rules.maxSweepOrders();
-    }
-
-    private long getDebt(Session session) {
-        // With the absolute value, a clock that steps back does not block the session until it has caught up.
-        long elapsedNs = Math.min(MAX_ELAPSED_NS, Math.abs(reports.getTimestampNs() - session.sweepDebtTimestampNs));
-        return Math.max(
-                0, session.sweepDebt - elapsedNs * state.rules.maxSweepOrders() / MarketRules.SWEEP_DEBT_PERIOD_NS);
+    boolean isOverLimit(SweepDebt debt) {
+        return debt.exceedsLimit(reports.getTimestampNs(), state.rules.maxSweepOrders());
     }
 }

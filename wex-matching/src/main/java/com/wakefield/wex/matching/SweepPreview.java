@@ -7,14 +7,14 @@ import com.wakefield.wex.protocol.OrderFlags;
  * of the last {@link #simulateSweep}.
  */
 final class SweepPreview {
-    /** The orders reached that a mass cancel covers. The pass ends once they exceed the sweep limit. */
+    /** The orders reached that a mass cancel covers. The pass ends once they exceed {@code maxCount}. */
     int coveredCount;
 
     /** The other orders reached, including those that self-trade prevention would not trade with. */
     int liveCount;
 
-    /** Whether the order would reach more of those than the sweep limit. */
-    boolean exceedsSweepLimit;
+    /** Whether the order would reach more of those than {@code maxCount}. */
+    boolean exceedsMaxCount;
 
     int filledQuantity;
     long filledNotional;
@@ -30,10 +30,10 @@ final class SweepPreview {
     }
 
     /** The best key of {@code oppositeSide} must be at most {@code limitKey}. */
-    void simulateSweep(Session session, int flags, int quantity, long oppositeSide, int limitKey) {
+    void simulateSweep(Session session, int flags, int quantity, long oppositeSide, int limitKey, int maxCount) {
         coveredCount = 0;
         liveCount = 0;
-        exceedsSweepLimit = false;
+        exceedsMaxCount = false;
         filledQuantity = 0;
         filledNotional = 0;
         int selfTradeFlags = session.resolveSelfTradeFlags(flags);
@@ -41,7 +41,7 @@ final class SweepPreview {
         while (handle != RecordPool.NULL) {
             prefetcher.prefetchOrders(oppositeSide, handle, coveredCount + liveCount, quantity - filledQuantity);
             long order = state.orders.getAddress(handle);
-            handle = visitOrder(session, selfTradeFlags, quantity, order)
+            handle = visitOrder(session, selfTradeFlags, quantity, maxCount, order)
                     ? state.levels.findNextOrder(oppositeSide, order, limitKey)
                     : RecordPool.NULL;
         }
@@ -49,12 +49,12 @@ final class SweepPreview {
     }
 
     /** Returns whether the sweep continues after {@code order}. */
-    private boolean visitOrder(Session session, int selfTradeFlags, int quantity, long order) {
+    private boolean visitOrder(Session session, int selfTradeFlags, int quantity, int maxCount, long order) {
         if (state.findCoveringMassCancel(order) != null) {
-            return ++coveredCount <= state.rules.maxSweepOrders();
+            return ++coveredCount <= maxCount;
         }
-        if (liveCount == state.rules.maxSweepOrders()) {
-            exceedsSweepLimit = true;
+        if (liveCount == maxCount) {
+            exceedsMaxCount = true;
             return false;
         }
         liveCount++;

@@ -61,6 +61,20 @@ class LimitsTest extends EngineFixture {
     }
 
     @Test
+    void shouldAnswerBusyToDeepOrdersOfAnySessionWhileThePartitionsDebtIsAboveTheLimit() {
+        floodWithSweeps();
+        int otherSession = 3;
+        inputs.logIn(otherSession, 1);
+
+        assertThat(sellImmediately(otherSession, 1, 3)).containsExactly("BUSY #1");
+        assertThat(sellImmediately(otherSession, 2, 2)).hasSize(5);
+
+        inputs.advanceClock(MarketRules.SWEEP_DEBT_PERIOD_NS / 2);
+        assertThat(sellImmediately(otherSession, 3, 3)).hasSize(7);
+        assertThat(sellImmediately(SELLER, 101, 1)).containsExactly("BUSY #101");
+    }
+
+    @Test
     void shouldNotBlockASessionAfterTheClockStepsBack() {
         floodWithSweeps();
 
@@ -192,6 +206,17 @@ class LimitsTest extends EngineFixture {
 
     private void restBuysAtDistinctPrices(int orderCount) {
         IntStream.rangeClosed(1, orderCount).forEach(orderId -> enterBuy(orderId, 1, Integer.toString(orderId)));
+    }
+
+    private List<String> sellImmediately(int session, long orderId, int quantity) {
+        return sendRequest(
+                session,
+                Action.ENTER,
+                ACME,
+                request -> request.orderId(orderId)
+                        .side(Side.SELL)
+                        .quantity(quantity)
+                        .orderType(OrderType.MARKET));
     }
 
     private List<String> sellFillOrKill(long orderId, int quantity) {

@@ -27,6 +27,9 @@ public final class MarketRules {
     /** A session's sweep debt falls by the sweep limit in this time. */
     public static final long SWEEP_DEBT_PERIOD_NS = 100_000_000;
 
+    /** A partition's sweep debt falls this many times as fast, so that one session alone cannot keep it high. */
+    public static final int PARTITION_SWEEPS_PER_PERIOD = 2;
+
     /** The number of a session's logins whose marks a partition keeps. Logins with the same mark count as one. */
     public static final int LOGIN_HISTORY_SIZE = 64;
 

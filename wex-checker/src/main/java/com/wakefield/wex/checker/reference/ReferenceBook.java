@@ -197,10 +197,9 @@ public final class ReferenceBook {
         return !levels.isEmpty() && getAcceptedPrices(incoming).test(levels.firstKey());
     }
 
-    SweepPlan planSweep(ReferenceOrder incoming) {
+    SweepPlan planSweep(ReferenceOrder incoming, int sweepLimit) {
         SweepPlan plan = new SweepPlan(incoming.openQuantity);
         Iterator<ReferenceOrder> orders = iterateOrders(incoming);
-        int sweepLimit = reporter.rules.maxSweepOrders();
         boolean canceled = false;
         while (!canceled && plan.missingQuantity > 0 && plan.coveredOrders.size() <= sweepLimit && orders.hasNext()) {
             ReferenceOrder resting = orders.next();
@@ -254,7 +253,9 @@ public final class ReferenceBook {
             quantity += level.quantity;
             orderCount += level.getOrderCount();
             if (quantity >= incoming.openQuantity) {
-                return acceptsPrice.test(level.getPrice()) ? findKillReason(planSweep(incoming)) : Reason.PRICE_COLLAR;
+                return acceptsPrice.test(level.getPrice())
+                        ? findKillReason(planSweep(incoming, reporter.rules.maxSweepOrders()))
+                        : Reason.PRICE_COLLAR;
             }
             if (orderCount > reporter.rules.maxSweepOrders()) {
                 return Reason.SWEEP_LIMIT;

@@ -105,11 +105,19 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     private void chargeSweep(ReferenceSession session) {
-        int sweepLimit = reporter.rules.maxSweepOrders();
-        int freeDepth = sweepLimit / MarketRules.FREE_SWEEP_DIVISOR;
-        if (reporter.sweepDepth > freeDepth) {
-            session.addSweepDebt(reporter.sweepDepth - freeDepth, reporter.getTimestampNs(), sweepLimit);
+        int charge = reporter.sweepDepth - getFreeDepth();
+        if (charge > 0) {
+            session.debt = session.debt.addCharge(charge, reporter.getTimestampNs(), reporter.rules.maxSweepOrders());
+            market.debt = market.debt.addCharge(charge, reporter.getTimestampNs(), getPartitionRepayment());
         }
+    }
+
+    private int getFreeDepth() {
+        return reporter.rules.maxSweepOrders() / MarketRules.FREE_SWEEP_DIVISOR;
+    }
+
+    private long getPartitionRepayment() {
+        return (long) MarketRules.PARTITION_SWEEPS_PER_PERIOD * reporter.rules.maxSweepOrders();
     }
 
     private void executeRequest(OrderInputDecoder input, ReferenceBook book) {
@@ -164,7 +172,9 @@ public final class ReferenceExchange implements InputHandler {
     private boolean admitCrossingOrder(OrderInputDecoder input, ReferenceBook book, ReferenceOrder order) {
         ReferenceSession session = reporter.getSession(order.session);
         int sweepLimit = reporter.rules.maxSweepOrders();
-        if (session.getSweepDebt(reporter.getTimestampNs(), sweepLimit) > sweepLimit) {
+        if (session.debt.getRemaining(reporter.getTimestampNs(), sweepLimit) > sweepLimit
+                || (market.debt.getRemaining(reporter.getTimestampNs(), getPartitionRepayment()) > sweepLimit
+                        && isDeep(book, order))) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
             return false;
         }
@@ -174,7 +184,7 @@ public final class ReferenceExchange implements InputHandler {
         if (!postOnly && maxNotional == 0 && (firstVersion || market.massCancels.isEmpty())) {
             return true;
         }
-        SweepPlan plan = book.planSweep(order);
+        SweepPlan plan = book.planSweep(order, sweepLimit);
         if (plan.coveredOrders.size() > sweepLimit) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
         } else if (postOnly && !plan.otherOrders.isEmpty()) {
@@ -186,6 +196,11 @@ public final class ReferenceExchange implements InputHandler {
             return true;
         }
         return false;
+    }
+
+    private boolean isDeep(ReferenceBook book, ReferenceOrder order) {
+        SweepPlan plan = book.planSweep(order, getFreeDepth());
+        return plan.stopsAtSweepLimit || plan.coveredOrders.size() > getFreeDepth();
     }
 
     private void removeCoveredOrders(OrderInputDecoder input, ReferenceBook book, List<ReferenceOrder> orders) {

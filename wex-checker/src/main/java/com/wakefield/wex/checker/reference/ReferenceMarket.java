@@ -43,6 +43,7 @@ final class ReferenceMarket {
     final List<ReferenceBook> books = new ArrayList<>();
     final Set<Long> blockedMemberIds = new HashSet<>();
     final MassCancelSchedule massCancels;
+    ReferenceDebt debt = ReferenceDebt.NONE;
 
     /** Each of these two may contain {@link Symbols#ALL}. A symbol that is closed on its own is delisted. */
     private final Set<Long> closedSymbols = new HashSet<>();
@@ -111,6 +112,7 @@ final class ReferenceMarket {
         reporter.findSessions(session -> true)
                 .forEach(id -> reporter.getSession(id).onRulesChange(leavesVersion1));
         reporter.rules = rules;
+        debt = ReferenceDebt.NONE;
     }
 
     private ReferenceBook listSymbol(long symbol, int referencePrice) {

@@ -2,7 +2,6 @@ package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.SessionRules;
-import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one session in one partition. */
 final class ReferenceSession {
     final Deque<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
+    ReferenceDebt debt = ReferenceDebt.NONE;
     int loginNumber;
     long highestOrderId;
     long lastReportSequence;
@@ -23,8 +23,6 @@ final class ReferenceSession {
     SessionRules rules;
 
     private final NavigableMap<Long, Integer> lastLoginsByMark = new TreeMap<>();
-    private long debt;
-    private long lastChargeNs;
 
     boolean belongsTo(long memberId) {
         return rules != null && rules.memberId() == memberId;
@@ -56,22 +54,6 @@ final class ReferenceSession {
             lastLoginsByMark.clear();
             lastLoginsByMark.put(0L, loginNumber);
         }
-        debt = 0;
-    }
-
-    void addSweepDebt(long orderCount, long nowNs, int sweepLimit) {
-        debt = getSweepDebt(nowNs, sweepLimit) + orderCount;
-        lastChargeNs = nowNs;
-    }
-
-    long getSweepDebt(long nowNs, int sweepLimit) {
-        if (debt == 0) {
-            return 0;
-        }
-        BigInteger repaid = BigInteger.valueOf(nowNs - lastChargeNs)
-                .abs()
-                .multiply(BigInteger.valueOf(sweepLimit))
-                .divide(BigInteger.valueOf(MarketRules.SWEEP_DEBT_PERIOD_NS));
-        return BigInteger.valueOf(debt).subtract(repaid).max(BigInteger.ZERO).longValueExact();
+        debt = ReferenceDebt.NONE;
     }
 }
