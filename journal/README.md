@@ -14,6 +14,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [protections](protections.md) | Where collars, limits and self-trade prevention are enforced, and what they cost |
 | [order-path-latency](order-path-latency.md) | The changes that let one machine carry the surge, in the order in which they were tried |
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
+| [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
+| [network-cuts](network-cuts.md) | Reaching a primary through its backups, and when to ask members to move |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |

@@ -91,7 +91,7 @@
 
   <sbe:message name="ReachabilityQuery" id="64" sinceVersion="2" description="From one gateway to another."/>
 
-  <!-- The payload has one bit per partition, least significant first. -->
+  <!-- The payload has two bits per partition, least significant first: this gateway reaches it; one that it asks does. -->
   <sbe:message name="ReachabilityReply" id="65" sinceVersion="2" description="Whose primaries the gateway reaches."/>
 
   <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">

@@ -12,7 +12,7 @@ import java.time.ZoneId;
  * @param maxSweepOrders the most resting orders that one incoming order may reach
  * @param reservedOrders the resting orders for which each matcher allocates memory at start, rather than while trading
  * @param fixStateBytes the memory for the orders and ClOrdIDs of a FIX shard; 0 derives it from the host's
- * @param warmUp whether nodes compile their code at start, on hosts that have the cores for it
+ * @param warmUp whether nodes load their order path at start, and compile it on hosts that have the cores for that
  * @param feedIntervalMs how often a publisher passes each changed book to the relay tree
  * @param timeZone the exchange's, for times of day such as those of ITCH
  */

@@ -58,7 +58,6 @@ final class InputScheduler {
                 addWaitingRoute(route);
             }
         }
-        // No message says that a link's socket accepts output again.
         forwardPendingInputs();
     }
 }

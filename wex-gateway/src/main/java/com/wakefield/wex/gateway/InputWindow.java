@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.SlotQueue;
@@ -37,6 +38,12 @@ final class InputWindow {
     /** One session can use 4/5 of the window, and each of n sessions 4/(4n + 1). */
     private static final int SESSION_SHARE_OF_FREE_SIZE = 4;
 
+    /** A large batch is written in parts, to notice a full socket. */
+    private static final int MAX_UNFLUSHED_BYTES = 32 * 1024;
+
+    /** Per round trip, after a full socket has halved the window. */
+    private static final double CONGESTION_WINDOW_GROWTH = 1.05;
+
     /** Inputs that are sent within this time share one {@code InputTime}. */
     private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
 
@@ -49,6 +56,7 @@ final class InputWindow {
     private int[] costsBySession = {};
     private int totalCost;
     private int windowSize = MIN_WINDOW_SIZE;
+    private int congestionWindowSize = Integer.MAX_VALUE;
     private long batchStartNs;
 
     InputWindow(EventLoop loop, QueueDelayController delayController) {
@@ -91,6 +99,9 @@ final class InputWindow {
             startBatch(primary);
         }
         appendInput(primary, slotOffset);
+        if (primary.getConnection().getPendingBytes() >= MAX_UNFLUSHED_BYTES) {
+            flush(primary.getConnection());
+        }
     }
 
     void resendAll(ReplicaLink primary) {
@@ -113,6 +124,7 @@ final class InputWindow {
         long latencyNs = delayController.onAcknowledge(linkSequence, loop.getNowNs());
         if (latencyNs >= 0) {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
+            congestionWindowSize = (int) Math.min(Integer.MAX_VALUE, congestionWindowSize * CONGESTION_WINDOW_GROWTH);
         }
     }
 
@@ -120,7 +132,8 @@ final class InputWindow {
         long durationNs = QUEUEING_ALLOWANCE_NS
                 + jitterMarginNs
                 + delayController.getEstimator().getBaseRoundTripNs();
-        windowSize = (int) Math.max(MIN_WINDOW_SIZE, creditPerMs * durationNs / MILLISECONDS.toNanos(1));
+        long creditSize = creditPerMs * durationNs / MILLISECONDS.toNanos(1);
+        windowSize = (int) Math.max(MIN_WINDOW_SIZE, Math.min(creditSize, congestionWindowSize));
     }
 
     /** An input's wait is counted here until the start of its batch, and by the primary from then on. */
@@ -130,6 +143,16 @@ final class InputWindow {
                 .append(timeEncoder)
                 .expectedArrivalNs(primary.getProber().computeArrivalNs(batchStartNs));
         primary.getProber().requestProbe();
+    }
+
+    /** Behind a full socket, the inputs of all sessions would wait in one line. Here, each session has its own. */
+    private void flush(Connection connection) {
+        boolean wasBlocked = connection.isWriteBlocked();
+        connection.flushUnlessPaced();
+        if (connection.isWriteBlocked() && !wasBlocked) {
+            congestionWindowSize = Math.max(MIN_WINDOW_SIZE, totalCost / 2);
+            windowSize = Math.min(windowSize, congestionWindowSize);
+        }
     }
 
     private void appendInput(ReplicaLink primary, int slotOffset) {

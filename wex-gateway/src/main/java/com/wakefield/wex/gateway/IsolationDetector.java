@@ -50,7 +50,11 @@ final class IsolationDetector {
     private final List<NodeConfig> peers;
     private final List<Connector> peerConnectors = new ArrayList<>();
     private final ConnectionHandler peerHandler = new PeerHandler();
-    private final BitSet partitionsReachedByPeers = new BitSet();
+
+    // The union of the replies since the last check, and that of the check before. See ReachabilityReply.
+    private BitSet replies = new BitSet();
+    private BitSet previousReplies = new BitSet();
+
     private boolean hasReply;
     private boolean hasRefusal;
     private int isolatedCheckCount;
@@ -98,7 +102,8 @@ final class IsolationDetector {
         }
         hasReply = false;
         hasRefusal = false;
-        partitionsReachedByPeers.clear();
+        previousReplies = replies;
+        replies = new BitSet();
     }
 
     private boolean isIsolatedFrom(PartitionClient partition) {
@@ -106,7 +111,7 @@ final class IsolationDetector {
             return false;
         }
         if (hasReply) {
-            return partitionsReachedByPeers.get(partition.getIndex());
+            return replies.get(2 * partition.getIndex()) || replies.get(2 * partition.getIndex() + 1);
         }
         // Silence points to this gateway's own network. If the others are down, members stay for any partition that
         // works.
@@ -119,12 +124,12 @@ final class IsolationDetector {
             members.disconnectAll(
                     "this gateway cannot reach partition " + partition.getIndex() + "; connect to another one");
             requiredCheckCount = Math.min(2 * requiredCheckCount, MAX_ISOLATED_CHECK_COUNT);
-            stopQueries();
+            isolatedCheckCount = 0;
         }
     }
 
     private void startQueries() {
-        if (members.getCount() > 0 && !peers.isEmpty()) {
+        if (!peers.isEmpty()) {
             Collections.rotate(peers, loop.getRandom().nextInt(peers.size()));
             for (NodeConfig peer : peers.subList(0, Math.min(peers.size(), MAX_PEER_COUNT))) {
                 List<Endpoint> endpoint = List.of(peer.getEndpoint(Service.ORDER));
@@ -147,7 +152,11 @@ final class IsolationDetector {
 
     private void sendReply(Connection connection) {
         BitSet reachedPartitions = new BitSet();
-        partitions.forEach(partition -> reachedPartitions.set(partition.getIndex(), partition.hasResponsivePrimary()));
+        for (PartitionClient partition : partitions) {
+            int bitIndex = 2 * partition.getIndex();
+            reachedPartitions.set(bitIndex, partition.hasResponsivePrimary());
+            reachedPartitions.set(bitIndex + 1, previousReplies.get(bitIndex));
+        }
         UnsafeBuffer payload = new UnsafeBuffer(reachedPartitions.toByteArray());
         connection.append(new ReachabilityReplyEncoder(), payload, 0, payload.capacity());
     }
@@ -156,7 +165,7 @@ final class IsolationDetector {
         ReachabilityReplyDecoder reply = frame.decode(new ReachabilityReplyDecoder());
         byte[] payload = new byte[frame.getPayloadLength(reply)];
         frame.getBuffer().getBytes(frame.getPayloadOffset(reply), payload);
-        partitionsReachedByPeers.or(BitSet.valueOf(payload));
+        replies.or(BitSet.valueOf(payload));
         hasReply = true;
     }
 

@@ -174,10 +174,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     }
 
     private boolean isPrimaryAccepting() {
-        return primary != null
-                && primary.isResponsive()
-                && !primary.isStalled()
-                && !primary.getConnection().isWriteBlocked();
+        return primary != null && primary.isResponsive() && !primary.isStalled();
     }
 
     private void openPrimaryLink(ReplicaLink link) {

@@ -69,6 +69,8 @@ class OverloadTest {
                 .getNetwork()
                 .getLink(exchange.getGateway(0).host(), exchange.getPrimary(0).host())
                 .setLatencyNs(2_000_000);
+        // Until the gateway has measured the new latency, that would count as waiting.
+        exchange.runForMs(2_000);
         for (int orderId = 1; orderId <= 200_000; orderId++) {
             member.enter(orderId, ACME, Side.BUY, 1);
         }

@@ -96,9 +96,11 @@ final class NodeRunner {
         SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
-        // A node that spins has its own cores. On a crowded host, warming up would delay every node's start.
+        // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
         if (cpuPlan.spinNs() > 0) {
             CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> warmUp(monitor, matcherExecutor));
+        } else if (startConfig.settings().warmUp() && handlesOrders()) {
+            OrderPathWarmUp.runBriefly(dataDirectory.resolve("warm-up"), startConfig, nodeConfig.kind(), null);
         }
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
@@ -134,7 +136,7 @@ final class NodeRunner {
         if (startConfig.settings().warmUp()) {
             Path directory = dataDirectory.resolve("warm-up");
             NodeKind kind = nodeConfig.kind();
-            if (kind.isOnOrderPath() || kind == NodeKind.FIX_GATEWAY) {
+            if (handlesOrders()) {
                 LOG.info(
                         "warmed up with {} reports",
                         OrderPathWarmUp.run(directory, startConfig, kind, matcherExecutor));
@@ -145,6 +147,10 @@ final class NodeRunner {
             }
         }
         monitor.warmUp();
+    }
+
+    private boolean handlesOrders() {
+        return nodeConfig.kind().isOnOrderPath() || nodeConfig.kind() == NodeKind.FIX_GATEWAY;
     }
 
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {

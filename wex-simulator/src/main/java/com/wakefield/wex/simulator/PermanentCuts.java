@@ -61,7 +61,8 @@ final class PermanentCuts {
             return false;
         }
         if (cluster.getNodes(NodeKind.GATEWAY).stream().anyMatch(this::reachesAllPartitions)
-                && pair.stream().allMatch(this::keepsFeedPath)) {
+                && pair.stream().allMatch(this::keepsFeedPath)
+                && countCutsBetweenGateways() <= 1) {
             return true;
         }
         cutPairs.remove(pair);
@@ -92,6 +93,15 @@ final class PermanentCuts {
                 .anyMatch(other -> other != node && other.getConfig().tier() == config.tier());
         return cutNodes.size() == 1
                 && (hasStandby || cutNodes.get(0).getConfig().kind() != NodeKind.RELAY);
+    }
+
+    /**
+     * To gateways that are all cut from it, the only one that reaches a partition looks the same as one that is down.
+     */
+    private long countCutsBetweenGateways() {
+        return cutPairs.stream()
+                .filter(cluster.getNodes(NodeKind.GATEWAY)::containsAll)
+                .count();
     }
 
     private boolean areConnected(ClusterNode first, ClusterNode second) {

@@ -25,8 +25,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The production {@link TradingSession} of one client process, with the history of what it sent and received. */
 final class RecordedSession implements SessionListener {
-    /** The default links' round trip to a primary, with the largest jitter margin. */
-    private static final long MAX_TRANSIT_NS = MILLISECONDS.toNanos(2);
+    /** The round trip of a detour over three default links, with the largest jitter margin. */
+    private static final long MAX_TRANSIT_NS = MILLISECONDS.toNanos(5);
 
     private final Simulation simulation;
     private final List<SimulatedLink> gatewayLinks;

@@ -284,8 +284,12 @@ class ReplicationScenarioTest extends ScriptedScenario {
     private long writeUnsavedBatches() {
         enterOrder(trader, Side.BUY);
         blockLinks(List.of(primary), backups);
-        for (int count = 0; count < 6_000; count++) {
+        // One burst would fill the link's socket, which shrinks the gateway's window.
+        for (int count = 1; count <= 6_000; count++) {
             sendOrder(trader, Side.BUY);
+            if (count % 300 == 0) {
+                simulation.runFor(Duration.ofNanos(200_000));
+            }
         }
         simulation.runFor(Duration.ofMillis(20));
         gateways.forEach(ClusterNode::crash);

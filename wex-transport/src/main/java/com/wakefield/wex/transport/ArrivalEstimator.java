@@ -17,6 +17,9 @@ public final class ArrivalEstimator {
     /** A fast sender has no short reads. Its overflow ends after as long as the wait, or after one retransmission. */
     private static final long MAX_OVERFLOW_DURATION_NS = MILLISECONDS.toNanos(250);
 
+    /** A smaller error is not worth a system call. */
+    private static final long SLOW_ITERATION_NS = MILLISECONDS.toNanos(2);
+
     private static final long NO_OVERFLOW = Long.MIN_VALUE;
 
     private final EventLoop loop;
@@ -58,6 +61,21 @@ public final class ArrivalEstimator {
     public void onReadDisabled() {
         applyEmptyPolls();
         hasUnreadInput = true;
+    }
+
+    /**
+     * Call this before writing to {@code socket}. The peer may answer the write before the next poll, and that answer
+     * must not count as having waited through a slow iteration.
+     */
+    public void onWrite(Socket socket) {
+        long nowNs = loop.getNowNs();
+        if (loop.hasPauseDetection()
+                && nowNs - Math.max(emptySinceNs, loop.getEarliestArrivalNs()) > SLOW_ITERATION_NS
+                && !hasUnreadInput
+                && nowNs >= overflowEndNs
+                && !socket.mayHaveInput()) {
+            endBacklog(nowNs);
+        }
     }
 
     /** Returns the earliest time at which the input of the latest read can have arrived. */

@@ -295,6 +295,7 @@ public final class Connection {
             output.compressLastFrames(bytesSinceLastWrite, compressor);
         }
         bytesSinceLastWrite = 0;
+        arrivalEstimator.onWrite(socket);
         writeToSocket(output);
         boolean hasPendingBytes = output.getPendingBytes() > 0;
         if (writeBlocked != hasPendingBytes) {

@@ -84,6 +84,10 @@ public final class EventLoop implements AutoCloseable {
         maxSleepNs = PAUSE_DETECTION_INTERVAL_NS;
     }
 
+    boolean hasPauseDetection() {
+        return maxSleepNs == PAUSE_DETECTION_INTERVAL_NS;
+    }
+
     /**
      * For a caller of {@code runOnce(0)} that sleeps itself: no socket was ready for {@code sleptNs} since the last
      * call.

@@ -31,5 +31,10 @@ public interface Socket {
     /** Makes every exception of this accepted socket's handler stop the event loop; see {@link Network#listen}. */
     default void propagateExceptions() {}
 
+    /** Returns false only if no input is waiting to be read. */
+    default boolean mayHaveInput() {
+        return true;
+    }
+
     void close();
 }

@@ -14,6 +14,7 @@ final class FixTransport implements ByteConnection.Handler {
 
     private final EventLoop loop;
     private final ByteConnection.Handler handler;
+    private final Socket socket;
     private final ByteConnection connection;
     private final @Nullable TlsLayer tlsLayer;
     private final ArrivalEstimator arrivalEstimator;
@@ -21,6 +22,7 @@ final class FixTransport implements ByteConnection.Handler {
     FixTransport(EventLoop loop, Socket socket, @Nullable FixTls tls, ByteConnection.Handler handler) {
         this.loop = loop;
         this.handler = handler;
+        this.socket = socket;
         this.arrivalEstimator = new ArrivalEstimator(loop);
         this.connection = new ByteConnection(socket, this, INPUT_CAPACITY);
         this.tlsLayer = tls == null ? null : new TlsLayer(loop, tls, connection, handler, INPUT_CAPACITY);
@@ -38,6 +40,7 @@ final class FixTransport implements ByteConnection.Handler {
         if (tlsLayer != null) {
             tlsLayer.encryptOutput();
         }
+        arrivalEstimator.onWrite(socket);
         connection.flush();
     }
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.server.warmup;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ public final class OrderPathWarmUp {
     private static final int REQUESTS_PER_ROUND = 50_000;
     private static final int REQUESTS_PER_HANDOVER = 3_000;
     private static final long ROUND_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
+    private static final int BRIEF_REPORT_COUNT = 1_000;
+    private static final long BRIEF_TIMEOUT_NS = MILLISECONDS.toNanos(10_000);
+    private static final long BRIEF_IDLE_NS = MICROSECONDS.toNanos(200);
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
     /** A FIX request takes several times as long, and the nodes of many shards may be sharing the host's CPUs. */
@@ -69,40 +74,63 @@ public final class OrderPathWarmUp {
      * Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile.
      *
      * @param kind of the node that is starting; for a FIX gateway, the orders go through FIX gateways
-     * @return the number of reports that the private exchange delivered
+     * @return the number of events that the private exchange delivered
      */
     public static long run(
             Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
-        return PrivateCluster.runWithoutLogging(
-                directory, () -> new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor).runRounds());
+        OrderPathWarmUp warmUp = new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor);
+        return PrivateCluster.runWithoutLogging(directory, () -> warmUp.runTraffic(warmUp::runRounds));
     }
 
-    private long runRounds() {
+    /**
+     * Like {@link #run}, but only until the path's classes are loaded and linked, which takes about a second. The first
+     * orders would otherwise wait for that, and exceed the queue limit.
+     */
+    public static long runBriefly(
+            Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
+        OrderPathWarmUp warmUp = new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor);
+        return PrivateCluster.runWithoutLogging(directory, () -> warmUp.runTraffic(warmUp::sendFirstRequests));
+    }
+
+    private long runTraffic(BiConsumer<EventLoop, WarmUpClients> script) {
         try (EventLoop clientLoop = createLoop()) {
             config.nodes().forEach(node -> nodes.add(startNode(node)));
             WarmUpClients traffic =
                     overFix ? new FixWarmUpClients(clientLoop, config) : new WarmUpTraffic(clientLoop, config);
-            int requestsPerRound = overFix ? FIX_REQUESTS_PER_ROUND : REQUESTS_PER_ROUND;
-            long roundTimeoutNs = overFix ? FIX_ROUND_TIMEOUT_NS : ROUND_TIMEOUT_NS;
-            for (int round = 0; round < ROUND_COUNT; round++) {
-                nodes.replaceAll(
-                        running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
-                long endNs = clientLoop.getClock().getMonotonicNs() + roundTimeoutNs;
-                int requestCount = 0;
-                int nextHandoverCount = REQUESTS_PER_HANDOVER;
-                while (requestCount < requestsPerRound && clientLoop.getNowNs() < endNs) {
-                    requestCount += traffic.sendBurst();
-                    if (requestCount >= nextHandoverCount) {
-                        nextHandoverCount += REQUESTS_PER_HANDOVER;
-                        nodes.forEach(running -> running.node().startHandover());
-                    }
-                    clientLoop.runOnce(0);
-                    runNodes();
-                }
-            }
+            script.accept(clientLoop, traffic);
             return traffic.getReportCount();
         } finally {
             CloseHelper.closeAll(nodes);
+        }
+    }
+
+    private void sendFirstRequests(EventLoop clientLoop, WarmUpClients traffic) {
+        long endNs = clientLoop.getClock().getMonotonicNs() + BRIEF_TIMEOUT_NS;
+        while (traffic.getReportCount() < BRIEF_REPORT_COUNT && clientLoop.getNowNs() < endNs) {
+            traffic.sendBurst();
+            // While the nodes wait for an election or a sync, others on this host need the CPU.
+            clientLoop.runOnce(BRIEF_IDLE_NS);
+            runNodes();
+        }
+    }
+
+    private void runRounds(EventLoop clientLoop, WarmUpClients traffic) {
+        int requestsPerRound = overFix ? FIX_REQUESTS_PER_ROUND : REQUESTS_PER_ROUND;
+        long roundTimeoutNs = overFix ? FIX_ROUND_TIMEOUT_NS : ROUND_TIMEOUT_NS;
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            nodes.replaceAll(running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
+            long endNs = clientLoop.getClock().getMonotonicNs() + roundTimeoutNs;
+            int requestCount = 0;
+            int nextHandoverCount = REQUESTS_PER_HANDOVER;
+            while (requestCount < requestsPerRound && clientLoop.getNowNs() < endNs) {
+                requestCount += traffic.sendBurst();
+                if (requestCount >= nextHandoverCount) {
+                    nextHandoverCount += REQUESTS_PER_HANDOVER;
+                    nodes.forEach(running -> running.node().startHandover());
+                }
+                clientLoop.runOnce(0);
+                runNodes();
+            }
         }
     }
 

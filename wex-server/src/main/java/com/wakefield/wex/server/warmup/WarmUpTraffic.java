@@ -44,7 +44,8 @@ final class WarmUpTraffic implements WarmUpClients {
         for (Account account : config.getAccounts(AccessProtocol.NATIVE)) {
             Endpoint gateway = gateways.get(account.session() % gateways.size()).getEndpoint(Service.ORDER);
             SessionOptions options = new SessionOptions(List.of(gateway), account.credentials(), config.tradingDay());
-            sessions.add(new TradingSession(loop, options, report -> reportCount++));
+            sessions.add(
+                    new TradingSession(loop, options, report -> reportCount += report.symbolSequence() == 0 ? 0 : 1));
         }
     }
 

@@ -26,4 +26,15 @@ class OrderPathWarmUpTest {
         assertThat(dataDirectory).isEmptyDirectory();
         assertThat(System.err).isSameAs(log);
     }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY", "FIX_GATEWAY"})
+    void shouldGetOrdersAcceptedInABriefWarmUp(NodeKind kind, @TempDir Path dataDirectory) {
+        ClusterConfig config =
+                new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
+
+        assertThat(OrderPathWarmUp.runBriefly(dataDirectory.resolve("warm-up"), config, kind, null))
+                .isPositive();
+        assertThat(dataDirectory).isEmptyDirectory();
+    }
 }

@@ -151,6 +151,15 @@ final class NioSocket implements Socket {
     }
 
     @Override
+    public boolean mayHaveInput() {
+        try {
+            return isConnecting() || getChannel().socket().getInputStream().available() > 0;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    @Override
     public boolean isConnecting() {
         return failure == null && (key == null || ((SocketChannel) key.channel()).isConnectionPending());
     }

@@ -1,0 +1,47 @@
+# The age of an order
+
+The 5 ms limit covered only the time for which a gateway held an order. With both backups paused for 1 s at 20,000 orders/s, 6,070 orders were
+accepted up to 1 s late, and nothing measured a wait in a socket or in a resent window. Four limits counted inputs; none looked at their age.
+
+## Measuring the wait
+
+| Part | Options | Choice |
+|---|---|---|
+| Member's socket | Kernel timestamps; the library's send time; the last empty poll | The last empty poll. Java has no kernel timestamps, and plain TCP members send no time |
+| Idle gateway | Count the whole sleep; count none; sleep at most 1 ms | The last. A poll that returns after 60 ms does not say whether the process slept or was stopped |
+| Gateway to primary | The primary's last empty poll; a minimum of one-way delays; the primary's clock from probes | Probes. Polls miss a link that stalls and then retransmits, and refuse fresh orders after a pause |
+
+The clock offset is a lower bound, which decays by 200 parts per million, so a delayed reply cannot make an old order look new. A probe's reply says how
+long it may have queued, and a sample raises the estimate only by what is left. Otherwise a standing queue would become distance within a second.
+
+## What I got wrong
+
+- **An empty socket does not mean that the old input has ended.** After pausing a gateway for 1 s at 20,000 orders/s, 7,859 orders still traded, up to 0.89 s late. Only 110 KB had
+  fit in the receive buffer, and the sender's kernel delivered the rest after reads of 35 to 63 KB that had emptied it. Now such a backlog keeps its age until a
+  read is shorter than a segment, or for as long as the pause (at most 250 ms). The same test then gave a longest delay of 4.96 ms.
+- **A cold JVM waits more than 5 ms.** On two shared cores, 6 of 35 first requests of five fresh clusters got `BUSY`. Every replica and gateway now runs a private exchange
+  briefly, and a write after a slow iteration first checks that the socket is empty, since the answer to it would be dated from the iteration's start. Afterwards, 1 of 49 did,
+  and 0 of 84 with the nodes' priority raised above the host's other work (load average 40 to 60 on 32 cores). It costs about 2 s of CPU time per node.
+- **One probe is not enough.** A link through a backup has its connection setup in its first sample. The simulator's check of send times found orders up to 92 ms late.
+- **A lost acknowledgement is permanent** once age closes the window. A new source of reports now always repeats its last one.
+
+## Stopping at a stall
+
+One window, freed by the acknowledgement that follows the reports, replaced the limits on unanswered inputs and on the primary's lag. The primary watches its own
+entries, so an idle gateway also stops. Paused backups at 20,000 orders/s now leave 160 to 220 orders in the journal instead of 6,070.
+
+The credit rate stays. Age alone acts only after 5 ms of queueing, in which one sender can fill the link for everyone.
+
+## Sharing the window
+
+Round-robin service did not protect a light sender, because a flood of cancels, which never expire, kept the window full. A session may now have four times the free part in flight,
+as in the dynamic thresholds of shared-memory switches. I rejected shrinking the window on latency: a slow sync looks like a queue, and would throttle a healthy surge.
+A full socket is unambiguous, so that halves it. In a simulated flood on a link that had just become slow, the light sender got a `BUSY` in 13 of 30 seeds without that, and in 5 of 60 with it.
+Those came from the unmeasured new latency: with the link measured first, it is 0 of 60.
+
+The cost of expensive orders is metered in the matcher. Feedback to gateways would come only after a whole window of them had been journaled.
+
+## The hedge that came too late
+
+Under the default reply policy, one scripted scenario missed an `ACCEPTED` for 4 ms. The primary had delayed its acknowledgement by 1.9 ms to save a write, and the gateway then gave the
+silent backup its full 2 ms. An acknowledgement now states its delay, as in QUIC, and the backup's time counts from when the input was matched.
