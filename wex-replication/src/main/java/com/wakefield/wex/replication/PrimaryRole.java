@@ -202,6 +202,11 @@ final class PrimaryRole {
 
     private void checkDisk() {
         if (storage.isStalled(loop.getNowNs())) {
+            // If a burst has filled the backlog, the successor gets the same burst. It must not start from the same
+            // point.
+            for (BackupStream stream : List.copyOf(streams)) {
+                stream.sendAll();
+            }
             stepDown("the disk is too slow");
         }
     }
@@ -259,6 +264,13 @@ final class PrimaryRole {
             // Replication is on the path of every acknowledgement, so it does not wait for the end of the iteration.
             connection.flushUnlessPaced();
             return length;
+        }
+
+        void sendAll() {
+            int length;
+            do {
+                length = cursor.poll(journal.getEndPosition());
+            } while (length > 0);
         }
 
         /** Returns how far a journal other than this backup's is stored. Of two saved copies, one is such a journal. */

@@ -82,6 +82,19 @@ class SlowDiskTest {
     }
 
     @Test
+    void shouldKeepThePartOfABurstThatFitsTheBacklog() {
+        primary.getProcess().execute(() -> {
+            while (primary.isPrimary()) {
+                replicaSet.appendInput(primary.getReplica());
+            }
+        });
+        replicaSet.waitUntil(() -> !primary.isPrimary());
+
+        assertThat(replicaSet.waitForPrimary().getStateMachine().getInputCount())
+                .isGreaterThan(RING_INPUT_COUNT / 2);
+    }
+
+    @Test
     void shouldLetABackupWhoseBacklogWasFullCatchUp() {
         firstBackup.getDisk().setLatencyNs(STALL_NS);
 

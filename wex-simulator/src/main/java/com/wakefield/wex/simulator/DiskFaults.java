@@ -95,11 +95,6 @@ final class DiskFaults {
         undoSchedule.add(() -> disk.setLatencyNs(0));
     }
 
-    void stallSyncs(SimulatedDisk disk, long latencyNs) {
-        disk.setSyncLatencyNs(latencyNs);
-        undoSchedule.add(() -> disk.setSyncLatencyNs(0));
-    }
-
     /** The replica does not count as damaged: what it has not synced, it must not have counted. */
     void failNextSync(SimulatedDisk disk) {
         disk.setFailingSyncs(name -> {

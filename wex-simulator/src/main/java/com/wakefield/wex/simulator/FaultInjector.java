@@ -68,8 +68,8 @@ final class FaultInjector {
             case FULL_DISK -> diskFaults.fillDisk(((ClusterNode) target).getDisk());
             case SLOW_DISK -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), drawLatencyNs() / 4);
             case DELETED_FILES -> diskFaults.deleteFiles((ClusterNode) target);
-            case STALLED_SYNCS -> diskFaults.stallSyncs(((ClusterNode) target).getDisk(), 30 * drawLatencyNs());
-            case BLOCKED_WRITES -> diskFaults.slowDownDisk(((ClusterNode) target).getDisk(), 3 * drawLatencyNs());
+            case STALLED_SYNCS -> ((ClusterNode) target).getDisk().stallSyncs(30 * drawLatencyNs());
+            case BLOCKED_WRITES -> ((ClusterNode) target).getDisk().stallWrites(30 * drawLatencyNs());
             case FAILED_SYNC -> diskFaults.failNextSync(((ClusterNode) target).getDisk());
             case FAILED_ARCHIVE -> diskFaults.failArchive(((ClusterNode) target).getDisk());
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());

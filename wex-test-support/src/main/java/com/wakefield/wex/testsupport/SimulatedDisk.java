@@ -45,6 +45,8 @@ public final class SimulatedDisk implements DiskTree {
     private long latencyNs;
     private long syncLatencyNs;
     private long readLatencyNs;
+    private long writeStallEndNs;
+    private long syncStallEndNs;
     private Predicate<String> failingSyncs = name -> false;
     private Predicate<String> failingReads = name -> false;
 
@@ -142,7 +144,7 @@ public final class SimulatedDisk implements DiskTree {
     @Override
     public void rename(String sourceName, String targetName) {
         if (subdirectories.containsKey(sourceName)) {
-            simulation.beginSystemCall(latencyNs);
+            beginModification();
             subdirectories.put(targetName, subdirectories.remove(sourceName));
             return;
         }
@@ -160,7 +162,7 @@ public final class SimulatedDisk implements DiskTree {
 
     @Override
     public void syncDirectory() {
-        simulation.beginSystemCall(latencyNs);
+        beginModification();
         unsyncedOperations.forEach(operation -> operation.accept(syncedFiles));
         unsyncedOperations.clear();
     }
@@ -175,6 +177,16 @@ public final class SimulatedDisk implements DiskTree {
      */
     public void setSyncLatencyNs(long syncLatencyNs) {
         this.syncLatencyNs = syncLatencyNs;
+    }
+
+    /** Makes every modification and sync that starts within {@code durationNs} return only at the end of that time. */
+    public void stallWrites(long durationNs) {
+        writeStallEndNs = simulation.getNowNs() + durationNs;
+    }
+
+    /** Like {@link #stallWrites}, but only for the syncs of files. */
+    public void stallSyncs(long durationNs) {
+        syncStallEndNs = simulation.getNowNs() + durationNs;
     }
 
     /** Makes each read block the calling thread for {@code readLatencyNs}. */
@@ -262,6 +274,25 @@ public final class SimulatedDisk implements DiskTree {
         subdirectories.values().forEach(SimulatedDisk::losePower);
     }
 
+    private void beginModification() {
+        simulation.beginSystemCall(latencyNs);
+        blockUntil(writeStallEndNs);
+    }
+
+    private void blockUntil(long timeNs) {
+        SimulatedProcess process = simulation.getCurrentProcess();
+        if (process != null) {
+            process.blockThreadUntil(timeNs);
+        }
+    }
+
+    private void blockFor(long durationNs) {
+        SimulatedProcess process = simulation.getCurrentProcess();
+        if (process != null) {
+            process.blockThread(durationNs);
+        }
+    }
+
     private void revertDirectory() {
         unsyncedOperations.clear();
         files.clear();
@@ -269,7 +300,7 @@ public final class SimulatedDisk implements DiskTree {
     }
 
     private void modifyDirectory(Consumer<Map<String, FileContent>> operation) {
-        simulation.beginSystemCall(latencyNs);
+        beginModification();
         operation.accept(files);
         unsyncedOperations.add(operation);
     }
@@ -294,19 +325,16 @@ public final class SimulatedDisk implements DiskTree {
 
         @Override
         public int read(ByteBuffer destination, long fileOffset) {
-            SimulatedProcess process = simulation.getCurrentProcess();
-            if (process != null) {
-                process.blockThread(readLatencyNs);
-                if (failingReads.test(name)) {
-                    throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
-                }
+            blockFor(readLatencyNs);
+            if (simulation.getCurrentProcess() != null && failingReads.test(name)) {
+                throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
             }
             return getOpenContent().read(destination, fileOffset, durableOnly);
         }
 
         @Override
         public void write(ByteBuffer source, long fileOffset) {
-            simulation.beginSystemCall(latencyNs);
+            beginModification();
             long length = source.remaining();
             if (capacityBytes != Long.MAX_VALUE) {
                 long maxSize = content.getSize() + Math.max(0, capacityBytes - getUsedBytes());
@@ -325,13 +353,15 @@ public final class SimulatedDisk implements DiskTree {
 
         @Override
         public void truncate(long size) {
-            simulation.beginSystemCall(latencyNs);
+            beginModification();
             getOpenContent().truncate(size);
         }
 
         @Override
         public void sync() {
-            simulation.beginSystemCall(latencyNs + syncLatencyNs);
+            beginModification();
+            blockUntil(syncStallEndNs);
+            blockFor(syncLatencyNs);
             if (failingSyncs.test(name)) {
                 RandomGenerator random = simulation.getRandom();
                 getOpenContent().failSync(random, random.nextBoolean() ? 1 : random.nextDouble());

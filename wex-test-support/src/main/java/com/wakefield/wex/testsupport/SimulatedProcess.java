@@ -212,12 +212,17 @@ public final class SimulatedProcess {
         systemCallDurationNs += durationNs;
     }
 
+    /** Blocks the running thread until the simulation's time {@code timeNs}, unless it is blocked for longer. */
+    void blockThreadUntil(long timeNs) {
+        systemCallDurationNs = Math.max(systemCallDurationNs, timeNs - simulation.getNowNs());
+    }
+
     /** Blocks the running worker thread until {@code durationNs} after the start of its task. */
     void sleepFor(long durationNs) {
         if (inIteration) {
             throw new IllegalStateException("the event loop must not sleep or use a paced disk");
         }
-        systemCallDurationNs = Math.max(systemCallDurationNs, durationNs);
+        blockThreadUntil(simulation.getNowNs() + durationNs);
     }
 
     private void runIteration() {
