@@ -3,8 +3,6 @@ package com.wakefield.wex.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.api.BugDetectors;
-import com.code_intelligence.jazzer.api.SilentCloseable;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.Listing;
@@ -31,6 +29,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -49,6 +49,8 @@ final class HttpFuzzTarget implements FuzzTarget {
     private static final List<String> SEED_PATHS =
             List.of("/health", "/metrics", "/latency", "/targets", "/index.html", "/events?symbol=ACME");
 
+    private static final Set<Integer> OWN_PORTS = ConcurrentHashMap.newKeySet();
+
     private final boolean usesTls;
     private final Queue<Throwable> loggedFailures = new ConcurrentLinkedQueue<>();
     private final SSLContext clientContext;
@@ -57,7 +59,6 @@ final class HttpFuzzTarget implements FuzzTarget {
     private final ServerSocket otherPorts;
 
     private final int port;
-    private final SilentCloseable networkPermission;
     private final HttpFixture fixture;
     private int inputCount;
 
@@ -70,18 +71,19 @@ final class HttpFuzzTarget implements FuzzTarget {
             try (ServerSocket probe = new ServerSocket(0, 0, LOOPBACK)) {
                 port = probe.getLocalPort();
             }
-            int serverPort = port;
-            int otherPort = otherPorts.getLocalPort();
-            // Jazzer reports a connection to any other address as a finding.
-            networkPermission = BugDetectors.allowNetworkConnections((host, targetPort) ->
-                    (host.equals(LOOPBACK.getHostName()) || host.equals(LOOPBACK.getHostAddress()))
-                            && (targetPort == serverPort || targetPort == otherPort));
+            OWN_PORTS.addAll(List.of(port, otherPorts.getLocalPort()));
             ClusterConfig config = createConfig();
             Path dataDirectory = Files.createTempDirectory(Path.of("target"), "fuzz-http");
             fixture = new HttpFixture(config, config.getNodes(NodeKind.RELAY).get(0), dataDirectory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns whether a target of this process has opened that port. Any thread may call this. */
+    static boolean isOwnEndpoint(String host, int port) {
+        return (host.equals(LOOPBACK.getHostName()) || host.equals(LOOPBACK.getHostAddress()))
+                && OWN_PORTS.contains(port);
     }
 
     @Override
@@ -110,8 +112,7 @@ final class HttpFuzzTarget implements FuzzTarget {
 
     @Override
     public void close() {
-        try (networkPermission;
-                otherPorts;
+        try (otherPorts;
                 fixture) {
             verifyServer();
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.code_intelligence.jazzer.api.BugDetectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,8 @@ public final class JazzerEntryPoint {
             throw new IllegalArgumentException(
                     "unknown target " + arguments[0] + ", expected one of " + factories.keySet());
         }
+        // A connection to any other address remains a finding.
+        BugDetectors.allowNetworkConnections(HttpFuzzTarget::isOwnEndpoint);
         target = factories.get(arguments[0]).get();
         List<byte[]> seeds = target.createSeeds();
         for (int index = 0; index < seeds.size(); index++) {
