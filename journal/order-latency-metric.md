@@ -35,3 +35,25 @@ carries counts in buckets that are 10% wide, and the page merges them over all g
 
 Rates used to be each node's last two samples. When a gateway restarted, its last second was lost and its sessions appeared elsewhere up to a
 second later, so the total dipped like a halt. Now a node sends a last sample as it stops, and the page interpolates all counters to one time range.
+Through a restart of one of two gateways at 20,000 messages/s, the figure stayed between 18,509 and 21,229.
+
+## Against the load generator
+
+`benchmarks/console-accuracy`, on 32 cores with a load average of 28-115. The busy share of the page was within 6% of the generator's in every
+run that averaged its readings. The p99 in ms, as generator / page; a page's figure is the median of its 10 s windows:
+
+| Paused once a second | Runs of 40-45 s | Runs of 10 s |
+|---|---|---|
+| Both backups, 60 ms | 57 / 58, 57 / 58, 56 / 55, 56 / 55, 53 / 52, and 196 / 143 while the generator itself ran 96 ms late | |
+| Both backups, 200 ms | 229 / 199 | |
+| The primary, 30 ms | 20 / 18, 22 / 21 | |
+| One of two gateways, 60 ms; arrival at the earliest possible time | 55 / 73, 73 / 67 | |
+| The same; arrivals spread over the pause | 41 / 33, 61 / 40, 45 / 20, 47 / 36 | 22 / 17, 28 / 22, 64 / 48 |
+
+A paused gateway is the hard case. It knows only that a request arrived during the pause. I first used the bound that admission uses, which charges
+every request the whole pause: the page never showed less than 63 ms. Spreading the arrivals evenly gives a figure that is a fifth to a quarter too low
+over the same ten seconds. Only about 1.5% of the answers are slow there, so the p99 lies on a steep part of the distribution, and the time after
+the gateway's write is missing. Receive timestamps from the kernel would be exact, but Java's sockets do not offer them.
+
+The longer gateway runs compare unlike things: each had one window with 15% busy replies, which sets the run's p99 but not the windows' median.
+In the one that also read `/metrics`, which covers the whole run, that gave 48 ms against the generator's 47.
