@@ -12,6 +12,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [order-path-design](order-path-design.md) | Batched entries, reports per session and resending after a failover, decided by calculation |
 | [order-book](order-book.md) | The matcher's data structures, cache misses and long sweeps, against exchange-core |
 | [protections](protections.md) | Where collars, limits and self-trade prevention are enforced, and what they cost |
+| [immediate-mass-cancels](immediate-mass-cancels.md) | Keeping orders from trading while a mass cancel removes them, and replaying the earlier rules |
+| [matcher-limits](matcher-limits.md) | Bounding the work of sweeps and the total of open orders |
 | [order-path-latency](order-path-latency.md) | The changes that let one machine carry the surge, in the order in which they were tried |
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
 | [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
