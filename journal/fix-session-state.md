@@ -43,6 +43,9 @@ The first 32 unsaved requests used to be untimed, so a lone order could trade af
 - Subtracting the usual save time from the whole wait let a fast save hide time in the socket. The two parts are now bounded separately.
 - `QueueDelayController` forgets its estimate after an idle second, and then takes the next sample, a stall included, for the path. The shard keeps an estimator of its own.
 
+An order that is lost with a primary comes back seconds later, because the next one asks the engine to resend it. It now gets busy if it was first sent before the
+takeover, judged by the member's own two timestamps. A limit on the age of every resend would also refuse orders that only the member's own gap has delayed.
+
 The cost is busy replies on a noisy machine. With synced journals, single orders 20 ms apart got 4 to 5% busy at a load average of 39 on 32 cores, and 10 to 16% at 55 without
 the warm-up, counting the order gateway's and the partition's. A quiet machine was not measured.
 

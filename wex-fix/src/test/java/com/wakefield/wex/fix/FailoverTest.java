@@ -96,6 +96,28 @@ class FailoverTest {
     }
 
     @Test
+    void shouldAnswerBusyForAnOrderThatWasLostWithThePrimaryButExecuteTheResentCancel() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        String resendHeader = "|43=Y|122=" + member.formatNow();
+        exchange.getProcess(exchange.getFixPrimary()).pause();
+        member.sendOrder("11=B");
+        member.send("35=F|11=C|41=A");
+        exchange.runForMs(100);
+        exchange.killAndWipe(exchange.getFixPrimary());
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A");
+        member.expectMessage("35=2|7=3");
+
+        member.sendOrder("11=B|34=3" + resendHeader);
+        member.send("35=F|11=C|41=A|34=4" + resendHeader);
+
+        member.expectMessage("150=8|11=B|5002=100");
+        member.expectMessage("150=4|11=C");
+    }
+
+    @Test
     void shouldKeepSessionsThroughAShortPauseOfThePrimary() {
         TestInitiator member = exchange.logOn("fix-1");
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());

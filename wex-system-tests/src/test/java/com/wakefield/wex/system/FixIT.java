@@ -53,6 +53,7 @@ import quickfix.field.Text;
 // QuickFIX/J keeps its sessions in a static table, by CompID.
 @Execution(ExecutionMode.SAME_THREAD)
 class FixIT extends SystemTestBase {
+    private static final int MAX_TEXT_LENGTH = 160;
     private static final String BUSY = "busy";
     private static final String REPEATED_FILL = "F with PossResend";
     private static final String START_COMMAND =
@@ -194,6 +195,7 @@ class FixIT extends SystemTestBase {
                 .setVersion(FIXVersion.FIX_4_4)
                 .setSenderCompID("fix-1")
                 .setTargetCompID("WEX")
+                .setFieldCapacity(MAX_TEXT_LENGTH + 1)
                 .build();
         try (SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()))) {
             FIXConnection connection = new FIXConnection(

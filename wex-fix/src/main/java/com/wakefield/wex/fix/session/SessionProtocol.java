@@ -235,8 +235,14 @@ final class SessionProtocol {
     }
 
     private boolean isBusy(Fields fields) {
-        return RequestParser.isOrder(fields.getMsgType())
-                && (!session.getLink().isLoggedIn() || server.getAdmission().refusesOrder(batchArrivalNs, batchIndex));
+        if (!RequestParser.isOrder(fields.getMsgType())) {
+            return false;
+        }
+        AdmissionControl admission = server.getAdmission();
+        return !session.getLink().isLoggedIn()
+                || admission.refusesOrder(batchArrivalNs, batchIndex)
+                || (fields.isSet(FIX44Tags.PossDupFlag)
+                        && admission.refusesResentOrder(Headers.getResendAgeNs(fields)));
     }
 
     private void requestMissingMessages() {

@@ -17,10 +17,16 @@ final class ShardLimits {
 
     private final FixState state;
     private final long maxStateBytes;
+    private final int maxPendingRequestCount;
 
     ShardLimits(FixState state, long maxStateBytes) {
+        this(state, maxStateBytes, MAX_PENDING_REQUEST_COUNT);
+    }
+
+    ShardLimits(FixState state, long maxStateBytes, int maxPendingRequestCount) {
         this.state = state;
         this.maxStateBytes = maxStateBytes;
+        this.maxPendingRequestCount = maxPendingRequestCount;
     }
 
     boolean exceedsMemoryShare(int session) {
@@ -32,7 +38,7 @@ final class ShardLimits {
         SessionState found = state.findSession(session);
         int count = found == null ? 0 : found.getPendingRequestCount();
         return count > MAX_SESSION_PENDING_REQUEST_COUNT
-                || exceedsShare(count, MAX_PENDING_REQUEST_COUNT - state.getPendingRequestCount());
+                || exceedsShare(count, maxPendingRequestCount - state.getPendingRequestCount());
     }
 
     private static boolean exceedsShare(long used, long free) {
