@@ -27,6 +27,10 @@ cache too. `ReportReplayer` sends one block of 128 reports every 250 µs on each
 - In turn, a gap of 300 reports after a failover would wait behind 100 long replays for 75 ms. The shortest replay goes first, and one of at
   most 256 reports is not paced.
 
+100 sessions replayed 2.3 million reports in 4.9 to 5.9 s, beside 10,000 messages/s of others. The machine was overloaded by other work, so the
+effect on those is not established: their p99 was 1.4 ms without and 6.2 ms with the replays in the quietest of three pairs, and in the other two 12 and
+20 ms without, and over 1% busy with them. The interval has not been tuned.
+
 ## What went wrong
 
 - A gateway test with a 64 KiB log cache failed for 12 of 12 seeds, against 3 of 12 before. Its window was larger than the cache, so the matcher

@@ -33,7 +33,7 @@ check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
 check_mutation truncate-to-commit-position BackupRole \
   'primary = candidate;' 'primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
-   if (commitPosition < journal.getEndPosition()) { journal.truncate(commitPosition); storage.getSyncer().onJournalTruncated(); }'
+   if (commitPosition < journal.getEndPosition() && storage.getSyncer().isIdle()) { journal.truncate(commitPosition); storage.getSyncer().onJournalTruncated(); }'
 
 # Elections and recovery
 check_mutation vote-while-recovering Election \
