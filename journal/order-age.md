@@ -39,6 +39,11 @@ as in the dynamic thresholds of shared-memory switches. I rejected shrinking the
 A full socket is unambiguous, so that halves it. In a simulated flood on a link that had just become slow, the light sender got a `BUSY` in 13 of 30 seeds without that, and in 5 of 60 with it.
 Those came from the unmeasured new latency: with the link measured first, it is 0 of 60.
 
+On a real cluster that was not enough: a flood of cancels still gave another member 13 to 17% `BUSY`. There were two causes. The flooder's share was a standing queue of 5 ms, so a session with
+more than a window waiting now gets an eighth of it. And its 250,000 held cancels were on the heap, where one collection took 285 ms; they are in native chunks now. Unsynced, four
+floods of 2 s at 0.6 to 2.3 million messages/s then gave 1%, 0, 0 and 0, on a host so loaded that it gave 2.5% without a flood. Synced on a disk shared with other work, they gave 2 to 17%, with
+stalls of 15 to 35 ms; I did not separate the flood's own writes from the rest.
+
 The cost of expensive orders is metered in the matcher. Feedback to gateways would come only after a whole window of them had been journaled.
 
 ## The hedge that came too late

@@ -180,7 +180,7 @@ scenario=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue 
   check_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'
 check_mutation overtake-held-cancels PendingInputQueue \
-  '= overdueCancelChunks.peekFirst()' '= recentInputs.isEmpty() ? overdueCancelChunks.peekFirst() : null'
+  'overdueCancels.size() > 0' 'recentInputs.isEmpty()'
 scenario=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
   check_mutation never-resume-a-slow-member MemberOutput \
   'onCapacityAvailable.run();' ''

@@ -38,6 +38,10 @@ final class InputWindow {
     /** One session can use 4/5 of the window, and each of n sessions 4/(4n + 1). */
     private static final int SESSION_SHARE_OF_FREE_SIZE = 4;
 
+    // A session with more than a whole window waiting would keep its share full, as a queue in front of all others.
+    private static final int FLOOD_SHARE_DIVISOR = 8;
+    private static final int MIN_FLOOD_SIZE = 1_024;
+
     /** A large batch is written in parts, to notice a full socket. */
     private static final int MAX_UNFLUSHED_BYTES = 32 * 1024;
 
@@ -73,8 +77,12 @@ final class InputWindow {
         return totalCost < windowSize && !delayController.isOverdue(loop.getNowNs());
     }
 
-    boolean hasCredit(int session) {
+    /** Returns whether {@code session}, which has {@code pendingCount} inputs waiting, may send one. */
+    boolean hasCredit(int session, int pendingCount) {
         int sessionCost = session < costsBySession.length ? costsBySession[session] : 0;
+        if (pendingCount > windowSize && sessionCost >= Math.max(MIN_FLOOD_SIZE, windowSize / FLOOD_SHARE_DIVISOR)) {
+            return false;
+        }
         return sessionCost < SESSION_SHARE_OF_FREE_SIZE * (windowSize - totalCost) && hasCredit();
     }
 

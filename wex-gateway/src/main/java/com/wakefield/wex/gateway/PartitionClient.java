@@ -43,6 +43,10 @@ final class PartitionClient implements ReplicaLink.Listener {
     private InputWindow window;
     private @Nullable ReplicaLink primary;
     private long epoch;
+
+    /** The newest epoch that has had a primary or has begun a recovery. */
+    private long minEpoch;
+
     private long seenEpoch;
     private long seenPosition;
 
@@ -99,8 +103,8 @@ final class PartitionClient implements ReplicaLink.Listener {
         return primary != null && primary.isResponsive();
     }
 
-    boolean hasCredit(int session) {
-        return isPrimaryAccepting() && window.hasCredit(session);
+    boolean hasCredit(int session, int pendingCount) {
+        return isPrimaryAccepting() && window.hasCredit(session, pendingCount);
     }
 
     /** Sends an input to the primary; see {@link InputWindow#send}. Requires {@link #hasCredit}. */
@@ -160,11 +164,16 @@ final class PartitionClient implements ReplicaLink.Listener {
     public void onLinkChange() {
         long previousEpoch = epoch;
         ReplicaLink previousPrimary = primary;
-        epoch = Math.max(epoch, links.getEpoch());
+        // A backup can announce the epoch of a failed election, and then forget it together with its disk.
+        epoch = Math.max(Math.max(minEpoch, seenEpoch), links.getEpoch());
         if (previousEpoch != 0 && Recoveries.getRecoveryNumber(epoch) > Recoveries.getRecoveryNumber(previousEpoch)) {
+            minEpoch = epoch;
             resetLink();
         }
         primary = links.findLinks(ReplicaRole.PRIMARY, epoch).stream().findAny().orElse(null);
+        if (primary != null) {
+            minEpoch = epoch;
+        }
         links.updateDetours(primary);
         sourceSelector.select(epoch);
         if (primary != null && (primary != previousPrimary || epoch != previousEpoch)) {

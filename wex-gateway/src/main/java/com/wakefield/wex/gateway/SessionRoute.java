@@ -82,7 +82,7 @@ final class SessionRoute {
                 && !Requests.isCancel(input.request().action())
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
             refuseAsBusy(input);
-        } else if (confirmed && !waiting && partition.hasCredit(session)) {
+        } else if (confirmed && !waiting && partition.hasCredit(session, 0)) {
             forward(input, arrivalNs);
         } else {
             pendingInputs.add(input, arrivalNs);
@@ -119,7 +119,10 @@ final class SessionRoute {
         }
         expireOrders();
         int count = 0;
-        while (confirmed && count < maxCount && pendingInputs.size() > 0 && partition.hasCredit(session)) {
+        while (confirmed
+                && count < maxCount
+                && pendingInputs.size() > 0
+                && partition.hasCredit(session, pendingInputs.size())) {
             pendingInputs.removeOldest(forwarder);
             count++;
         }
@@ -142,6 +145,7 @@ final class SessionRoute {
     /** Drops the pending inputs. They are unanswered, so the member resends them after its next login. */
     void close() {
         closed = true;
+        pendingInputs.clear();
     }
 
     private boolean isUnusedId(RequestDecoder request, boolean knownDuplicate) {
