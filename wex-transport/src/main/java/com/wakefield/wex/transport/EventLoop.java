@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventLoop implements AutoCloseable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
     private static final long PAUSE_DETECTION_INTERVAL_NS = MILLISECONDS.toNanos(1);
+    private static final long MAX_WAKE_UP_DELAY_NS = MICROSECONDS.toNanos(500);
 
     private final Platform platform;
     private final Clock clock;
@@ -79,7 +81,7 @@ public final class EventLoop implements AutoCloseable {
         return Math.min(workStartNs, previousPollNs + getSleptNs());
     }
 
-    /** Makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses no pause of over a millisecond. */
+    /** Makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses no pause of over 1.5 ms. */
     public void enablePauseDetection() {
         maxSleepNs = PAUSE_DETECTION_INTERVAL_NS;
     }
@@ -286,10 +288,10 @@ public final class EventLoop implements AutoCloseable {
         return readyCount;
     }
 
-    /** A poll that has outlasted its timeout may have been paused from its start. */
+    /** A poll that has outlasted its timeout by more than a wake-up may have been paused from its start. */
     private long getSleptNs() {
         long pollDurationNs = workStartNs - pollStartNs;
-        return pollDurationNs <= pollTimeoutNs ? pollDurationNs : 0;
+        return pollDurationNs <= pollTimeoutNs + MAX_WAKE_UP_DELAY_NS ? Math.min(pollDurationNs, pollTimeoutNs) : 0;
     }
 
     private void finishIteration(boolean hadWork) {
