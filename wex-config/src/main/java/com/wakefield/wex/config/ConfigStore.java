@@ -157,8 +157,8 @@ public final class ConfigStore {
         oldFiles.write(path.resolve(PREVIOUS_DIRECTORY_NAME));
         ClusterDirectory directory = opener.get();
         int tradingDay = directory.clusterFile().tradingDay();
-        if (directory.readDay().precedes(newDay)) {
-            Path dayPath = directory.getPastDayDirectory(tradingDay);
+        Path dayPath = directory.getPastDayDirectory(tradingDay);
+        if (directory.readDay().precedes(newDay) && !hasLaterRevision(dayPath, oldFiles)) {
             Path dataRoot = directory.getPastDayDataRoot(tradingDay);
             PastDays.writeMarker(dayPath);
             writeClusterDirectory(oldFiles, dayPath);
@@ -167,6 +167,11 @@ public final class ConfigStore {
                     .withDataRoot(dataRoot.startsWith(directory.path()) ? dayPath.relativize(dataRoot) : dataRoot)
                     .write(dayPath.resolve(ClusterFile.NAME));
         }
+    }
+
+    /** Files that were restored from a backup must not replace those that the day ended on. */
+    private static boolean hasLaterRevision(Path dayPath, ConfigFiles files) {
+        return ClusterDirectory.exists(dayPath) && ConfigFiles.readRevision(dayPath) > files.revision();
     }
 
     private void finishInstallation() {

@@ -72,6 +72,14 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
         IdentityFile.write(directory, expected);
     }
 
+    /**
+     * Replaces the data with that of {@code replacementName}, and keeps it as {@code keptName}. Both are in the data
+     * root.
+     */
+    public void replaceData(String replacementName, String keptName) {
+        new DataRollover(directory, dataRoot, keptName).replaceFiles(replacementName);
+    }
+
     /** Moves the data aside if its identity file names a day before {@code day}. */
     public void moveEarlierDay(ClusterDay day) {
         DataRollover rollover = createRollover();

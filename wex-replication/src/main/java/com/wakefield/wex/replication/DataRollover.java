@@ -49,6 +49,31 @@ final class DataRollover {
         finishMove();
     }
 
+    /**
+     * Moves the files to {@code nodeName} in the data root, and those of its subdirectory {@code replacementName} into
+     * their place. The directory itself stays, since it may be a mount point. No replica can start on a partial result.
+     */
+    void replaceFiles(String replacementName) {
+        finishMove();
+        if (dataRoot.findSubdirectory(nodeName).isEmpty()) {
+            copyFiles(dataRoot);
+        }
+        if (!directory.exists(HaltMarker.FILE_NAME)) {
+            HaltMarker.write(directory, "wex admin recover-partition was interrupted; repeat it");
+        }
+        listEntries(directory).stream()
+                .filter(name -> !name.equals(HaltMarker.FILE_NAME))
+                .forEach(directory::deleteTree);
+        copyTree(dataRoot.openSubdirectory(replacementName), directory);
+        // Deleting is not atomic, and a repeat must not install a partly deleted replacement.
+        String temporaryName = nodeName + ".tmp";
+        dataRoot.rename(replacementName, temporaryName);
+        dataRoot.syncDirectory();
+        directory.delete(HaltMarker.FILE_NAME);
+        directory.syncDirectory();
+        dataRoot.deleteTree(temporaryName);
+    }
+
     /** Deletes the files that an interrupted {@link #moveFiles} has already copied. */
     void finishMove() {
         if (directory.exists(MARKER_NAME)) {

@@ -53,6 +53,7 @@ final class Election {
     private ReplicaRole roleWhenGranted = ReplicaRole.NULL_VAL;
     private long voteDeadlineNs;
     private long firstElectionNs = Long.MAX_VALUE;
+    private long emptyJournalsNs = Long.MAX_VALUE;
     private boolean reportedLostEntries;
 
     /** One round of requests by this replica. */
@@ -278,9 +279,8 @@ final class Election {
                 .mapToLong(Peer.Status::recordedSavedPosition)
                 .reduce(storage.getRecordedSavedPosition(), Math::max);
         if (ownEnd.position() == 0 && savedPosition > 0) {
-            throw new ReplicaStoppedException(
-                    "cannot elect a primary: this trading day has begun (" + storage.getStartRecord()
-                            + "), but all three journals are empty. Mount or restore the data directories; if they are lost, see wex admin recover-partition");
+            stopIfJournalsStayEmpty();
+            return false;
         }
         boolean mayHaveLostEntries = damagedCount >= 2 || savedPosition > ownEnd.position();
         if (mayHaveLostEntries && !reportedLostEntries) {
@@ -292,6 +292,16 @@ final class Election {
                     savedPosition);
         }
         return !mayHaveLostEntries;
+    }
+
+    /** A peer's status may predate the entry that another has recorded as saved, so this waits for newer ones. */
+    private void stopIfJournalsStayEmpty() {
+        emptyJournalsNs = Math.min(emptyJournalsNs, loop.getNowNs());
+        if (peerSet.getPeers().stream().allMatch(peer -> peer.hasStatusAfter(emptyJournalsNs))) {
+            throw new ReplicaStoppedException(
+                    "cannot elect a primary: this trading day has begun (" + storage.getStartRecord()
+                            + "), but all three journals are empty. Mount or restore the data directories; if they are lost, run wex admin recover-partition, or for a FIX shard delete that record for all three nodes");
+        }
     }
 
     private void startBallot(Ballot round, Peer voter) {

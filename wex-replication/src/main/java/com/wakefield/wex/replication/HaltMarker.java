@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** A text file that records why the replica set halted. While it exists, the replica refuses to start. */
 final class HaltMarker {
-    private static final String FILE_NAME = "halted.txt";
+    static final String FILE_NAME = "halted.txt";
     private static final int MAX_LENGTH = 4096;
 
     private HaltMarker() {}

@@ -131,6 +131,11 @@ final class Peer {
         return hasAnswered() && echoedNs > timeNs - options.pauseToleranceNs();
     }
 
+    /** Returns whether the peer's newest status was certainly sent after {@code timeNs}. */
+    boolean hasStatusAfter(long timeNs) {
+        return hasAnswered() && echoedNs > timeNs;
+    }
+
     void onStatus(PeerStatusDecoder message, long nowNs) {
         remoteSentNs = message.sentNs();
         if (message.echoedNs() == 0) {

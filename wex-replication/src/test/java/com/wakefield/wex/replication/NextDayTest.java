@@ -6,6 +6,7 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -160,6 +161,41 @@ class NextDayTest {
                         .openSubdirectory("20270108")
                         .openSubdirectory("replica")))
                 .isGreaterThan(10);
+    }
+
+    @Test
+    void shouldReplaceDataThroughAPowerLossAtEachStep() {
+        replicaSet.saveInputs(20);
+        replicaSet.finishBackgroundWork();
+        SimulatedDisk disk = absentReplica.getDisk();
+        SimulatedDisk root = absentReplica.getDataRoot();
+        SimulatedDisk.Image replacement = disk.createImage();
+        replicaSet.saveInputs(5);
+        replicas.forEach(TestReplica::crash);
+        SimulatedDisk.Image original = disk.createImage();
+        long entryCount = countEntries(disk);
+        DataDirectory directory = new DataDirectory(disk, root, "replica", TestReplicaSet.LOG_SIZES);
+
+        for (int callCount = 1; callCount < 100; callCount++) {
+            root.listEntries().forEach(root::deleteTree);
+            root.openSubdirectory("new").restoreImage(replacement);
+            disk.restoreImage(original);
+            SimulatedProcess process = absentReplica.getProcess().getHost().startProcess();
+            process.crashAtSystemCall(callCount);
+            process.execute(() -> directory.replaceData("new", "kept"));
+            replicaSet.getSimulation().runFor(Duration.ofMillis(1));
+            absentReplica.losePower();
+            if (root.findSubdirectory("new").isPresent()) {
+                assertThat(disk.exists(HaltMarker.FILE_NAME) || countEntries(disk) == entryCount)
+                        .isTrue();
+                directory.replaceData("new", "kept");
+            }
+
+            assertThat(countEntries(disk))
+                    .as("power loss at call %d", callCount)
+                    .isEqualTo(entryCount - 5);
+            assertThat(countEntries(root.openSubdirectory("kept"))).isEqualTo(entryCount);
+        }
     }
 
     private void assertRolloverSurvivesPowerLosses() {

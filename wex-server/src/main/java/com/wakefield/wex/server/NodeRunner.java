@@ -114,6 +114,8 @@ final class NodeRunner {
         boolean hasLostData = false;
         try {
             loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
+            long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
+            loop.runUntil(() -> !hasEnded || node.hasFinishedDay() || loop.getNowNs() >= deadlineNs, spinNs);
         } catch (DataDeletedException e) {
             LOG.error("{}; starting again to rebuild this replica from its peers", e.getMessage());
             hasLostData = true;

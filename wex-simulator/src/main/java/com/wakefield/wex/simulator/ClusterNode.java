@@ -77,12 +77,12 @@ final class ClusterNode extends SupervisedProcess {
         return getHost().getDisk("data-root");
     }
 
-    /** Returns whether the disk is not known to be that of another day, partition or cluster. */
+    /** Returns whether the disk is known to be that of the current day and of this partition. */
     boolean hasOwnData() {
         return !hasForeignDisk
                 && IdentityFile.read(getDisk())
-                        .filter(identity -> !identity.day().equals(cluster.getDay()))
-                        .isEmpty();
+                        .filter(identity -> identity.day().equals(cluster.getDay()))
+                        .isPresent();
     }
 
     /** Makes a node that runs on an earlier day continue on the current one, as soon as its event loop runs. */

@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.check;
 
+import com.wakefield.wex.replication.log.IdentityFile;
+
 import com.wakefield.wex.checker.CheckResult;
 import com.wakefield.wex.checker.Checker;
 import com.wakefield.wex.checker.ReplicaJournal;
@@ -89,11 +91,19 @@ public record CheckInputs(
 
     private static List<ReplicaJournal> findJournals(ClusterDirectory cluster) {
         return cluster.findLocalReplicas().stream()
+                .filter(node -> !hasEarlierDay(cluster, node))
                 .map(node -> new ReplicaJournal(
                         node.name(),
                         node.partition(),
                         consumer -> readJournal(new FileSystemDisk(cluster.getDataDirectory(node)), consumer)))
                 .toList();
+    }
+
+    /** A replica that has been down since an earlier day has no journal of this one. */
+    private static boolean hasEarlierDay(ClusterDirectory cluster, NodeConfig replica) {
+        return IdentityFile.read(new FileSystemDisk(cluster.getDataDirectory(replica)))
+                .filter(identity -> identity.day().precedes(cluster.clusterFile().day()))
+                .isPresent();
     }
 
     private static void readJournal(Disk disk, Consumer<LogRecord> consumer) throws IOException {

@@ -60,7 +60,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         RecoveryPlan plan = confirmation == null ? null : RecoveryPlan.parse(confirmation);
         if (plan != null && directories.hasApplied(plan.recoveryNumber())) {
             printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
-            startPartition(replicas, directories);
+            startPartition(client, replicas, directories);
         } else if (!primaries.isEmpty()) {
             throw new IllegalStateException(
                     "partition " + partition + " is not halted: its primary is " + NodeConfig.formatNames(primaries));
@@ -70,7 +70,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             throw new IllegalArgumentException(plan.sourceName() + " is not a replica of partition " + partition);
         } else {
             applyPlan(client, directories, plan);
-            startPartition(replicas, directories);
+            startPartition(client, replicas, directories);
         }
     }
 
@@ -135,7 +135,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         }
     }
 
-    private void startPartition(List<NodeConfig> replicas, ReplicaDirectories directories) throws InterruptedException {
+    private void startPartition(AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories) throws InterruptedException {
         boolean isLocalCluster = dataRoot == null
                 && directories.replicas().equals(replicas)
                 && replicas.stream().allMatch(NodeConfig::isOnLoopback);
@@ -143,9 +143,19 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             printProgress("once each of their hosts has the same --confirm, start " + NodeConfig.formatNames(replicas));
             return;
         }
-        for (NodeKind kind : List.of(NodeKind.REPLICA, NodeKind.PUBLISHER, NodeKind.GATEWAY)) {
-            new DetachedNodes(openLocalDirectory(), findPartitionNodes(kind)).startNodes(startTimeout.getTimeout());
-        }
+        startLocalNodes(NodeKind.REPLICA);
+        startLocalNodes(NodeKind.PUBLISHER);
         printProgress("partition " + partition + " has resumed");
+        // A gateway is ready only when every partition has a primary.
+        List<NodeConfig> allReplicas = openLocalDirectory().getNodes().stream().filter(node -> node.kind() == NodeKind.REPLICA).toList();
+        if (new NodeControl(client).findNodes(allReplicas, state -> state.role() == Role.PRIMARY).size() >= allReplicas.size() / replicas.size()) {
+            startLocalNodes(NodeKind.GATEWAY);
+        } else {
+            printProgress("other partitions have no primary; recover those that need it, then run 'wex cluster start'");
+        }
+    }
+
+    private void startLocalNodes(NodeKind kind) throws InterruptedException {
+        new DetachedNodes(openLocalDirectory(), findPartitionNodes(kind)).startNodes(startTimeout.getTimeout());
     }
 }

@@ -22,7 +22,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
 
 /**
- * The data directories that a halted partition has on this host. A recovery deletes nothing: it renames each directory,
+ * The data directories that a halted partition has on this host. A recovery deletes nothing: it moves each directory's files aside,
  * and gives the source replica a copy of its intact entries. The other two start empty and fetch that journal.
  */
 record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity) {
@@ -42,19 +42,18 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         List<NodeConfig> remaining = replicas.stream()
                 .filter(replica -> !isReplaced(replica, plan.recoveryNumber()))
                 .toList();
-        // Everything that can fail for a foreseeable reason precedes the first rename.
+        // Everything that can fail for a foreseeable reason precedes the first move.
         for (NodeConfig replica : remaining) {
             if (!Files.exists(getKeptDirectory(replica, plan.recoveryNumber()))) {
                 prepareReplacement(replica, plan, auditInput);
             }
         }
         for (NodeConfig replica : remaining) {
-            if (Files.exists(getDirectory(replica))) {
-                Files.move(getDirectory(replica), getKeptDirectory(replica, plan.recoveryNumber()));
-            }
-            Files.move(getReplacement(replica), getDirectory(replica));
+            new DataDirectory(new FileSystemDisk(getDirectory(replica)), new FileSystemDisk(dataRoot), replica.name(), LogSizes.DEFAULTS)
+                    .replaceData(
+                            dataRoot.relativize(getReplacement(replica)).toString(),
+                            dataRoot.relativize(getKeptDirectory(replica, plan.recoveryNumber())).toString());
         }
-        new FileSystemDisk(dataRoot).syncDirectory();
     }
 
     Path getKeptDirectory(NodeConfig replica, int recoveryNumber) {

@@ -1,0 +1,60 @@
+# Data identity and guarded truncation
+
+## Problem
+
+A cold election takes the journal with the highest epoch, and epochs start at 1 every day in every cluster. One replica with yesterday's
+directory, or a test cluster's, therefore won, and both intact replicas truncated the day's orders. The only check compared the date in the
+journal with the cluster file once a replica began to serve, which is after the truncation. Three empty directories began the day again.
+
+## What identifies data
+
+| Option | Result |
+|---|---|
+| The date | An operator can edit it, a corrected date goes backwards, and two clusters share it |
+| A hash of `cluster.secret` | The secret may be changed, which would make all data foreign |
+| A random ID and a day counter in the cluster file | Chosen |
+
+Release 0.1.0 has neither, and its hosts upgrade without talking to each other. So a file of version 1 gets an ID derived from the secret, and the
+number of days since 1970 as its counter, written once. A journal of that release gets its counter from its own date in the same way, and then
+needs no rule of its own. A new cluster starts at 1, so any such journal looks like a later day and is refused.
+
+## Where it is stored
+
+The directory's file alone would miss a single copied segment, so segments and snapshots repeat it, and they replace a damaged file.
+A raw segment's header takes a page, to keep appends aligned, and holds no position, so that recycled files need no write. A trailer would have
+kept file offsets equal to positions, but each truncation would remove it.
+
+Guessing per file whether it has a header would turn one flipped bit into a lost segment. The migration therefore rewrites the few raw segments,
+and writes the identity file last: where that file exists, every raw segment has a header. Compressed segments carry a version and stay as they are,
+so nothing archived is replaced.
+
+## The second defense
+
+A `cp -a` copy of a cluster has the same identity, and old data has none. So a backup also compares journals before it follows.
+
+| Option | Result |
+|---|---|
+| The checksum at the end of the common prefix | The primary must read it from disk, may still lack that range, and cannot tell damage from a position inside an entry |
+| The checksum of the first entry of the last common epoch | Chosen. It is in memory, chains over everything earlier, and names the epoch's only writer |
+
+Neither helps when the common prefix is empty or really common. A recorded saved position covers those cases. Old journals have no such record, but
+their content proves enough: a primary takes inputs only after its first entry is saved, so an epoch with inputs can never be removed whole.
+
+The old code truncated once per round of the negotiation, before any comparison was possible. It now only narrows its request, and truncates once.
+
+A disagreement ends the process and leaves no halt marker. With a marker, one wrong directory would have cost a partition recovery and all open
+orders; without, removing that directory is enough.
+
+The first test of the recorded position never reached the truncation: the copy's journal was shorter than that position, and the election, which
+compares it too, did not start. Both checks stay, since a longer copy passes the election.
+
+## Three empty disks
+
+The record that a day has begun holds no position. A position would outlive a recovery that gives entries up, and block the recovered partition.
+A replica that finds three empty journals exits and does not wait: it needs a restart after the mount anyway, and `wex cluster start` can print the cause at once.
+The simulator found that exit taken in error, on a peer's status from before the first entry, so it now waits for statuses that are newer than the suspicion.
+
+## The fixture
+
+The migration test opens a directory that the released build wrote. Segments have a fixed 64 MiB, and ordinary orders compress only 4 to 1.
+1.25 million identical cancels compress 30 to 1, which keeps two days of nine nodes, with a compressed and an archived segment, at 3.1 MB.
