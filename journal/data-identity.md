@@ -54,6 +54,9 @@ The record that a day has begun holds no position. A position would outlive a re
 A replica that finds three empty journals exits and does not wait: it needs a restart after the mount anyway, and `wex cluster start` can print the cause at once.
 The simulator found that exit taken in error, on a peer's status from before the first entry, so it now waits for statuses that are newer than the suspicion.
 
+Recovering from three empty journals exposed an ordering bug. The input that moves all numbers to a new range preceded the listings and the sessions' rules, so
+whatever the journal had lost began at 1 again. It now follows them.
+
 ## The fixture
 
 The migration test opens a directory that the released build wrote. Segments have a fixed 64 MiB, and ordinary orders compress only 4 to 1.

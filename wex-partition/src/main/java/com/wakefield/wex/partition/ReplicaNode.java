@@ -133,6 +133,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 sequencer.start();
                 commandService.journalStartOfDay();
+                sequencer.journalRecovery();
             }
             linkServer.onServingRoleChange();
         }

@@ -100,8 +100,12 @@ final class Sequencer {
         if (!rules.equals(engine.getRules())) {
             appendOwnInput(ControlInputs.encodePartitionRules(rules));
         }
+    }
+
+    /** Call this after journaling the symbols and sessions that the journal lacks, so that their numbers move too. */
+    void journalRecovery() {
         int recoveryNumber = Recoveries.getRecoveryNumber(replica.getServingEpoch());
-        if (recoveryNumber > engine.getRecoveryNumber()) {
+        if (recoveryNumber > replica.getDrainedStateMachine().getEngine().getRecoveryNumber()) {
             appendOwnInput(ControlInputs.encodeRecovery(recoveryNumber));
         }
     }

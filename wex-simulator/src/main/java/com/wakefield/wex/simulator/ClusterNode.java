@@ -112,6 +112,10 @@ final class ClusterNode extends SupervisedProcess {
         hasForeignDisk = true;
     }
 
+    boolean hasForeignDisk() {
+        return hasForeignDisk;
+    }
+
     boolean wasEverDamaged() {
         return wasEverDamaged;
     }

@@ -27,7 +27,9 @@ final class DiskFaults {
 
     /** Takes the image to which a later {@link Fault#OLD_DISK} rolls back the disk of {@code node}. */
     void saveDiskImage(ClusterNode node) {
-        diskImagesByNode.put(node.getName(), node.getDisk().createImage());
+        if (!node.hasForeignDisk()) {
+            diskImagesByNode.put(node.getName(), node.getDisk().createImage());
+        }
     }
 
     boolean hasImage(ClusterNode node) {

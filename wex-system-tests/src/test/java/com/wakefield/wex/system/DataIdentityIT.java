@@ -37,8 +37,8 @@ class DataIdentityIT extends SystemTestBase {
         runWex("admin next-day --dir D " + firstDay.plusDays(1));
         runWex("admin open --dir D");
         assertThat(runWex(REST_ORDER)).contains("order_id=1 ");
-        assertThat(findNodes(hasField("role", "primary"))).hasSize(2);
-        assertThat(findNodes(hasField("role", "down"))).hasSize(2);
+        waitForNodes(2, hasField("role", "primary"));
+        assertThat(findNodes(node -> !node.has("pid"))).hasSize(2);
         runWex("load --dir D --output O --profile steady --rate 100 --seconds 1 --fix-sessions 2 --no-warm-up");
         assertThat(runWex("check O --dir D")).contains("against 2 journals", "Result: clean");
         runWex("cluster start --dir D");

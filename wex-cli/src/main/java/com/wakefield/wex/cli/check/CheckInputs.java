@@ -1,7 +1,5 @@
 package com.wakefield.wex.cli.check;
 
-import com.wakefield.wex.replication.log.IdentityFile;
-
 import com.wakefield.wex.checker.CheckResult;
 import com.wakefield.wex.checker.Checker;
 import com.wakefield.wex.checker.ReplicaJournal;
@@ -12,6 +10,7 @@ import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -102,7 +101,8 @@ public record CheckInputs(
     /** A replica that has been down since an earlier day has no journal of this one. */
     private static boolean hasEarlierDay(ClusterDirectory cluster, NodeConfig replica) {
         return IdentityFile.read(new FileSystemDisk(cluster.getDataDirectory(replica)))
-                .filter(identity -> identity.day().precedes(cluster.clusterFile().day()))
+                .filter(identity ->
+                        identity.day().precedes(cluster.clusterFile().day()))
                 .isPresent();
     }
 

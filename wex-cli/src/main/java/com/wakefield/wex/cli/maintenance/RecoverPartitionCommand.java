@@ -135,7 +135,8 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         }
     }
 
-    private void startPartition(AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories) throws InterruptedException {
+    private void startPartition(AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories)
+            throws InterruptedException {
         boolean isLocalCluster = dataRoot == null
                 && directories.replicas().equals(replicas)
                 && replicas.stream().allMatch(NodeConfig::isOnLoopback);
@@ -147,8 +148,13 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         startLocalNodes(NodeKind.PUBLISHER);
         printProgress("partition " + partition + " has resumed");
         // A gateway is ready only when every partition has a primary.
-        List<NodeConfig> allReplicas = openLocalDirectory().getNodes().stream().filter(node -> node.kind() == NodeKind.REPLICA).toList();
-        if (new NodeControl(client).findNodes(allReplicas, state -> state.role() == Role.PRIMARY).size() >= allReplicas.size() / replicas.size()) {
+        List<NodeConfig> allReplicas = openLocalDirectory().getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .toList();
+        if (new NodeControl(client)
+                        .findNodes(allReplicas, state -> state.role() == Role.PRIMARY)
+                        .size()
+                >= allReplicas.size() / replicas.size()) {
             startLocalNodes(NodeKind.GATEWAY);
         } else {
             printProgress("other partitions have no primary; recover those that need it, then run 'wex cluster start'");

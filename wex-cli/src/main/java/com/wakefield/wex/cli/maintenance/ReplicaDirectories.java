@@ -22,8 +22,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
 
 /**
- * The data directories that a halted partition has on this host. A recovery deletes nothing: it moves each directory's files aside,
- * and gives the source replica a copy of its intact entries. The other two start empty and fetch that journal.
+ * The data directories that a halted partition has on this host. A recovery deletes nothing: it moves each directory's
+ * files aside, and gives the source replica a copy of its intact entries. The other two start empty and fetch that
+ * journal.
  */
 record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity) {
     Map<NodeConfig, JournalSummary> readJournals() {
@@ -49,10 +50,15 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
             }
         }
         for (NodeConfig replica : remaining) {
-            new DataDirectory(new FileSystemDisk(getDirectory(replica)), new FileSystemDisk(dataRoot), replica.name(), LogSizes.DEFAULTS)
+            new DataDirectory(
+                            new FileSystemDisk(getDirectory(replica)),
+                            new FileSystemDisk(dataRoot),
+                            replica.name(),
+                            LogSizes.DEFAULTS)
                     .replaceData(
                             dataRoot.relativize(getReplacement(replica)).toString(),
-                            dataRoot.relativize(getKeptDirectory(replica, plan.recoveryNumber())).toString());
+                            dataRoot.relativize(getKeptDirectory(replica, plan.recoveryNumber()))
+                                    .toString());
         }
     }
 
