@@ -37,7 +37,7 @@ class DataIdentityIT extends SystemTestBase {
         runWex("admin next-day --dir D " + firstDay.plusDays(1));
         runWex("admin open --dir D");
         assertThat(runWex(REST_ORDER)).contains("order_id=1 ");
-        waitForNodes(2, hasField("role", "primary"));
+        waitForNodes(1, hasField("shard_role", "primary"));
         assertThat(findNodes(node -> !node.has("pid"))).hasSize(2);
         runWex("load --dir D --output O --profile steady --rate 100 --seconds 1 --fix-sessions 2 --no-warm-up");
         assertThat(runWex("check O --dir D")).contains("against 2 journals", "Result: clean");

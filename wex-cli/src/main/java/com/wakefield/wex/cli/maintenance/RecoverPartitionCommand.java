@@ -151,10 +151,9 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         List<NodeConfig> allReplicas = openLocalDirectory().getNodes().stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA)
                 .toList();
-        if (new NodeControl(client)
-                        .findNodes(allReplicas, state -> state.role() == Role.PRIMARY)
-                        .size()
-                >= allReplicas.size() / replicas.size()) {
+        List<NodeConfig> primaries =
+                new NodeControl(client).findNodes(allReplicas, state -> state.role() == Role.PRIMARY);
+        if (primaries.size() * replicas.size() >= allReplicas.size()) {
             startLocalNodes(NodeKind.GATEWAY);
         } else {
             printProgress("other partitions have no primary; recover those that need it, then run 'wex cluster start'");
