@@ -83,7 +83,7 @@ class AdminCommandsIT extends SystemTestBase {
         runAdmin("open");
 
         assertThat(runAdmin("status")).matches(".*\n0 +29990102 +open +3 +0 +0 +ZETA +member-2\n");
-        assertThat(runWex("order enter --dir desk buy 1 NEWCO 5")).startsWith("accepted session=1 order_id=1 ");
+        enterFirstOrder("order enter --dir desk buy 1 NEWCO 5");
     }
 
     private String runAdmin(String arguments) {

@@ -33,7 +33,8 @@ class MigrationIT extends SystemTestBase {
         assertThat(countFixEntries()).isGreaterThan(fixEntryCount);
         assertThat(runWex("order enter --dir D --session 1 sell 100 IDLE 29.99"))
                 .contains("filled");
-        assertThat(runWex("order reports --dir D --session 4").lines().map(line -> line.split(" ")[0]))
+        assertThat(listEvents(runWex("order reports --dir D --session 4")).stream()
+                        .map(line -> line.split(" ")[0]))
                 .containsExactly("accepted", "filled");
         assertThat(runWex("book IDLE --dir D")).contains("100 at 29.99");
         runWex(

@@ -17,6 +17,7 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class OrderIT extends SystemTestBase {
@@ -26,28 +27,32 @@ class OrderIT extends SystemTestBase {
         TextFiles.write(workingDirectory.resolve("symbols.csv"), "symbol,reference_price\nBRK.B,400\nACME,10\n");
         createCluster("--symbols symbols.csv --partitions 2");
 
-        assertThat(runWex("order enter --dir D buy 100 BRK.B 400.25"))
-                .isEqualTo("accepted session=1 order_id=1 symbol=BRK.B side=buy quantity=100 price=400.25"
+        String acceptance = runWex("order enter --dir D buy 100 BRK.B 400.25");
+        long bidId = parseOrderId(acceptance);
+        assertThat(acceptance)
+                .isEqualTo("accepted session=1 order_id=" + bidId + " symbol=BRK.B side=buy quantity=100 price=400.25"
                         + " leaves_quantity=100 symbol_sequence=1\n");
         assertThat(runWex("order enter --dir D --session 2 sell 30 BRK.B market"))
-                .contains("filled session=2 order_id=1 symbol=BRK.B side=sell quantity=30 price=400.25");
-        assertThat(runWex("order replace --dir D 1 80 BRK.B 399"))
-                .startsWith("replaced session=1 order_id=2 first_order_id=1 ")
+                .containsPattern("filled session=2 order_id=\\d+ symbol=BRK.B side=sell quantity=30 price=400.25");
+        String replacement = runWex("order replace --dir D " + bidId + " 80 BRK.B 399");
+        assertThat(replacement)
+                .startsWith(
+                        "replaced session=1 order_id=" + parseOrderId(replacement) + " first_order_id=" + bidId + " ")
                 .contains("price=399.00 leaves_quantity=50");
-        assertThat(runWex("order cancel --dir D 1 BRK.B --reduce-to 40")).contains("leaves_quantity=10");
-        assertThat(runWex("order enter --dir D sell 5 ACME 10")).contains("order_id=3");
+        assertThat(runWex("order cancel --dir D " + bidId + " BRK.B --reduce-to 40"))
+                .contains("leaves_quantity=10");
+        assertThat(parseOrderId(runWex("order enter --dir D sell 5 ACME 10"))).isGreaterThan(parseOrderId(replacement));
         assertThat(runWex("order mass-cancel --dir D --session 1")
                         .lines()
                         .map(line -> line.substring(0, line.indexOf(' '))))
                 .containsExactlyInAnyOrder("canceled", "canceled", "mass-canceled", "mass-canceled");
-        startWex("order cancel --dir D 1 BRK.B").expectFailure("the exchange answered not-open");
+        startWex("order cancel --dir D " + bidId + " BRK.B").expectFailure("the exchange answered not-open");
         startWex("order enter --dir D buy 1 NOSUCH 1").expectFailure("rejected: unknown-symbol");
         startWex("order enter --dir D --session drop-copy-1 buy 1 ACME 1").expectFailure("rejected: read-only-session");
 
-        assertThat(runWex("order reports --dir D --session drop-copy-1").lines())
+        assertThat(listEvents(runWex("order reports --dir D --session drop-copy-1")))
                 .hasSize(10)
-                .containsExactlyInAnyOrderElementsOf(
-                        runWex("order reports --dir D").lines().toList());
+                .containsExactlyInAnyOrderElementsOf(listEvents(runWex("order reports --dir D")));
         startWex("order mass-cancel --dir D").expectFailure("Missing required option: '--session");
         assertThat(runWex("admin audit --dir D"))
                 .containsPattern("admin +- +order enter buy 100 BRK.B 400.25 --session 1\n")
@@ -57,22 +62,25 @@ class OrderIT extends SystemTestBase {
     @Test
     void shouldReadReportsThroughAFailoverWithoutDisconnectingTheMember() {
         createCluster("");
-        runWex("order enter --dir D buy 100 ACME 10");
+        WexProcess firstOrder = startWex("order enter --dir D buy 100 ACME 10").expectSuccess();
         WexProcess follower = startWex("order reports --dir D --session 1 --follow");
-        follower.waitWhileRunning(() -> follower.readOutput().contains("order_id=1 "));
+        follower.waitWhileRunning(() -> follower.readOutput().contains(firstOrder.readOutput()));
         runWex("order reports --dir D --session drop-copy-1");
 
         killNodes(List.of(waitForPrimary()));
         String primary = waitForPrimary().get("name").asText();
-        runWex("order enter --dir D buy 100 ACME 10");
-        follower.waitWhileRunning(() -> follower.readOutput().contains("order_id=2 "));
+        WexProcess secondOrder = startWex("order enter --dir D buy 100 ACME 10").expectSuccess();
+        follower.waitWhileRunning(() -> follower.readOutput().contains(secondOrder.readOutput()));
 
-        assertThat(follower.readOutput().lines()).hasSize(2);
+        assertThat(listEvents(follower.readOutput())).hasSize(2);
         // Only a journaled login can end another connection.
+        long retryCount = countRetries(firstOrder) + countRetries(secondOrder);
         assertThat(runWex("journal dump --dir D --name " + primary).lines())
                 .filteredOn(line -> line.contains("login session="))
                 .extracting(line -> line.substring(line.indexOf("session=")))
-                .containsOnly("session=1 login_number=1", "session=1 login_number=2");
+                .hasSameElementsAs(LongStream.rangeClosed(1, 2 + retryCount)
+                        .mapToObj(number -> "session=1 login_number=" + number)
+                        .toList());
     }
 
     @Test

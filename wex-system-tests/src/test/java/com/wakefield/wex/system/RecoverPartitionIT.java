@@ -94,7 +94,8 @@ class RecoverPartitionIT extends SystemTestBase {
         assertThat(workingDirectory.resolve("D/data/replica-0-1.before-recovery-1/epoch"))
                 .exists();
         assertThat(runWex("journal dump --dir D --name replica-0-2")).contains("--confirm " + confirmation);
-        assertThat(runWex("order reports --dir D --session drop-copy-1").lines().map(line -> line.split(" ")[0]))
+        assertThat(listEvents(runWex("order reports --dir D --session drop-copy-1")).stream()
+                        .map(line -> line.split(" ")[0]))
                 .containsSubsequence("accepted", "notice", "canceled", "mass-canceled", "accepted", "filled")
                 .containsOnlyOnce("filled");
         loop.close();

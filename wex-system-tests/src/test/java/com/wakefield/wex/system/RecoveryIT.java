@@ -56,7 +56,9 @@ class RecoveryIT extends SystemTestBase {
             runWex("cluster start --dir D");
         }
 
-        assertThat(runWex("order reports --dir D")).isEqualTo(acceptance);
-        assertThat(runWex("order cancel --dir D 1 ACME")).startsWith("canceled session=1 order_id=1 ");
+        long orderId = parseOrderId(acceptance);
+        assertThat(listEvents(runWex("order reports --dir D"))).containsExactly(acceptance.strip());
+        assertThat(runWex("order cancel --dir D " + orderId + " ACME"))
+                .startsWith("canceled session=1 order_id=" + orderId + " ");
     }
 }

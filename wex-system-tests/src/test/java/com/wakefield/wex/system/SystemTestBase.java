@@ -1,5 +1,7 @@
 package com.wakefield.wex.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,6 +16,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -84,6 +88,36 @@ abstract class SystemTestBase {
     /** Runs a command that must succeed, and returns its standard output. */
     String runWex(String commandLine) {
         return startWex(commandLine).expectSuccess().readOutput();
+    }
+
+    /**
+     * Returns the order ID in the first line of {@code output}. An attempt that got BUSY may have used up an earlier
+     * one.
+     */
+    static long parseOrderId(String output) {
+        Matcher field = Pattern.compile(" order_id=(\\d+) ").matcher(output);
+        assertThat(field.find()).as(output).isTrue();
+        return Long.parseLong(field.group(1));
+    }
+
+    /** Returns how often a finished {@code wex order} got BUSY and sent its order again. */
+    static long countRetries(WexProcess order) {
+        return order.readErrors()
+                .lines()
+                .filter(line -> line.contains("answered busy"))
+                .count();
+    }
+
+    /** Runs a {@code wex order enter} that must be its session's first of the day. */
+    void enterFirstOrder(String commandLine) {
+        WexProcess order = startWex(commandLine).expectSuccess();
+        assertThat(order.readOutput()).startsWith("accepted ");
+        assertThat(parseOrderId(order.readOutput())).isBetween(1L, 1 + countRetries(order));
+    }
+
+    /** Returns the lines of {@code wex order reports}, without the BUSY replies that a pause of this machine causes. */
+    static List<String> listEvents(String output) {
+        return output.lines().filter(line -> !line.startsWith("busy ")).toList();
     }
 
     /** Starts {@code wex load} with {@code options}, and returns once it sends orders. */

@@ -42,8 +42,7 @@ class TwoTradingDaysIT extends SystemTestBase {
         assertRebalanced();
         startWex("order enter --dir D --session 10 buy 1 NEWCO 5").expectFailure("market-closed");
         runWex("admin open --dir D");
-        assertThat(runWex("order enter --dir D --session 9 buy 1 NEWCO 5"))
-                .startsWith("accepted session=9 order_id=1 ");
+        enterFirstOrder("order enter --dir D --session 9 buy 1 NEWCO 5");
 
         loadDirectory = "D";
         startLoad();

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
  */
 final class OperatorLogin {
     /** Any pause of a node above 5 ms causes a BUSY, which guarantees that the order has had no effect. */
-    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final int MAX_ATTEMPT_COUNT = 10;
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
