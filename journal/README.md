@@ -58,6 +58,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [reference-data](reference-data.md) | Splits, renames, delistings and removed members, and keeping files and matchers in agreement |
 | [maintenance](maintenance.md) | Handover, drain, restart and replaced machines |
 | [monitoring-and-console](monitoring-and-console.md) | Metrics and the console at no cost to the event loops |
+| [order-latency-metric](order-latency-metric.md) | Timing every request at the gateway, and how close that is to what members see |
+| [cluster-events](cluster-events.md) | Where the day's events are kept, and how alerts know of a dead group |
 | [local-clusters](local-clusters.md) | Starting, supervising and breaking a cluster on one machine |
 | [new-user-check](new-user-check.md) | What went wrong when the manual was followed from a fresh clone |
 

@@ -123,8 +123,11 @@ final class NodeRunner {
         if (!hasEnded && !hasLostData) {
             drainNode(node);
         }
-        String stopText = hasEnded ? "has ended its trading day" : "has stopped";
-        loop.getEventRecorder().recordEvent(Kind.STOP, hasLostData ? "has lost its files, and rebuilds" : stopText);
+        if (hasLostData) {
+            loop.getEventRecorder().recordEvent(Kind.DOWN, "has lost its files, and rebuilds");
+        } else {
+            loop.getEventRecorder().recordEvent(Kind.STOP, hasEnded ? "has ended its trading day" : "has stopped");
+        }
 
         admin.detachLoop();
         CloseHelper.closeAll(httpServices, loop, node, matcherExecutor, affinity);

@@ -24,7 +24,7 @@ public interface EventRecorder {
         DRAIN(Cause.PLANNED),
         /** A node has stopped in order. */
         STOP(Cause.PLANNED),
-        /** Another node has lost contact with a node that had not announced a stop. */
+        /** A node has failed, as it reports itself or as another node observes. */
         DOWN(Cause.UNPLANNED),
         /** A node that was down answers again without having restarted. */
         REACHABLE(Cause.ROUTINE),
