@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Disk;
@@ -20,12 +21,18 @@ public record JournalOrigin(int tradingDay, String replicaSetName) {
         Optional<JournalOrigin> findOrigin(Disk disk, LogSizes sizes);
     }
 
-    /** Applies the first entries on {@code disk} to a new state machine. If they are unreadable, it uses a snapshot. */
+    /**
+     * Applies the first entries on {@code disk} to a new state machine. If they are unreadable, it uses a snapshot.
+     * Returns nothing for a journal that a later release began.
+     */
     public static <S extends StateMachine> Optional<JournalOrigin> find(
             Disk disk, LogSizes sizes, Supplier<S> stateMachineFactory, Function<S, JournalOrigin> getOrigin) {
         try (S stateMachine = stateMachineFactory.get();
                 JournalReader reader = new JournalReader(disk, sizes)) {
             for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                if (entry.getFormatVersion() != ProtocolVersion.OLDEST) {
+                    return Optional.empty();
+                }
                 stateMachine.apply(entry, (payload, offset, length) -> 0);
                 JournalOrigin origin = getOrigin.apply(stateMachine);
                 if (origin.tradingDay != 0) {

@@ -190,6 +190,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /** Halts the set if this is the primary of {@code epoch} and lacks an entry that a consumer has seen as saved. */
     public void verifySeenEntry(long epoch, JournalEnd seenEnd) {
+        if (canAppend(epoch)) {
+            // A deposed primary rightly lacks the entries of later epochs. If they are lost, its successor halts.
+            state.adoptEpoch(seenEnd.lastEpoch());
+        }
         if (canAppend(epoch) && !storage.getJournal().getIndex().contains(seenEnd)) {
             protocol.halt("the primary of epoch " + epoch + " lacks the saved entry of epoch " + seenEnd.lastEpoch()
                     + " that ends at position " + seenEnd.position() + "; more than one replica has lost data");

@@ -74,6 +74,28 @@ class HaltTest {
         assertAllReplicasHalt("lacks the saved entry");
     }
 
+    @Test
+    void shouldStepDownInsteadOfHaltingWhenAConsumerHasSeenALaterEpoch() {
+        TestReplica oldPrimary = replicaSet.waitForPrimary();
+        long oldEpoch = oldPrimary.getReplica().getEpoch();
+        oldPrimary.getProcess().pause();
+        replicaSet.waitUntil(
+                () -> replicas.stream().filter(TestReplica::isPrimary).count() == 2);
+        Replica<?> successor = replicas.stream()
+                .filter(replica -> replica != oldPrimary && replica.isPrimary())
+                .findFirst()
+                .orElseThrow()
+                .getReplica();
+
+        oldPrimary
+                .getReplica()
+                .verifySeenEntry(oldEpoch, new JournalEnd(successor.getEpoch(), successor.getEndPosition()));
+
+        assertThat(oldPrimary.isPrimary()).isFalse();
+        oldPrimary.getProcess().resume();
+        replicaSet.assertConvergence();
+    }
+
     private void verifySeenEntry(JournalEnd seenEnd) {
         TestReplica primary = replicaSet.waitForPrimary();
         primary.getProcess()
