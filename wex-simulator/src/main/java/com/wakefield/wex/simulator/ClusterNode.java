@@ -25,7 +25,9 @@ import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ final class ClusterNode extends SupervisedProcess {
     private record DayChange(SimulatedProcess process, Optional<ReplicaOptions> recoveredAs) {}
 
     private final SimulatedCluster cluster;
+    private final Set<SimulatedProcess> processesWithDeletedFiles = new HashSet<>();
     private NodeConfig config;
     private @Nullable Node node;
     private @Nullable Node stoppingNode;
@@ -150,6 +153,14 @@ final class ClusterNode extends SupervisedProcess {
         wasEverDamaged = true;
     }
 
+    /** Lets the running process stop for that reason, even after another machine has replaced it and become ready. */
+    void markFilesDeleted() {
+        markDamaged();
+        if (isRunning()) {
+            processesWithDeletedFiles.add(getProcess());
+        }
+    }
+
     /** For tests that leave the fault model. */
     void disableInvariantChecks() {
         checksInvariants = false;
@@ -177,7 +188,7 @@ final class ClusterNode extends SupervisedProcess {
 
     @Override
     void onStart(SimulatedProcess process) {
-        process.setFailureHandler(this::onFailure);
+        process.setFailureHandler(failure -> onFailure(process, failure));
         if (!isCurrent(process)) {
             return;
         }
@@ -251,7 +262,7 @@ final class ClusterNode extends SupervisedProcess {
     }
 
     /** Within the fault model, a node may stop by itself only for these reasons. */
-    private void onFailure(RuntimeException failure) {
+    private void onFailure(SimulatedProcess process, RuntimeException failure) {
         String message = String.valueOf(failure.getMessage());
         if (message.contains(SimulatedDisk.DISK_FULL_MESSAGE)) {
             RunLog.record(getName(), "stopped: the disk is full");
@@ -261,7 +272,7 @@ final class ClusterNode extends SupervisedProcess {
                 && message.contains("has been replaced")
                 && config.generation() > 1) {
             RunLog.record(getName(), "stopped: the machine has been replaced");
-        } else if (isDamaged()
+        } else if (processesWithDeletedFiles.contains(process)
                 && (failure instanceof DataDeletedException || failure.getCause() instanceof NoSuchFileException)) {
             RunLog.record(getName(), "stopped: its files were deleted");
         } else if (failure instanceof ForeignDataException

@@ -83,7 +83,7 @@ final class DiskFaults {
 
     /** The node keeps running on its open files until it notices. */
     void deleteFiles(ClusterNode node) {
-        node.markDamaged();
+        node.markFilesDeleted();
         node.getDisk().wipe();
     }
 
