@@ -108,9 +108,10 @@ class ClusterCommandsIT extends SystemTestBase {
     }
 
     @Test
-    void shouldRunTheNodesOfAHostForAsLongAsTheirParentLives() {
+    void shouldRunTheNodesOfAHostForAsLongAsTheirParentLives() throws IOException {
         createCluster("");
         runWex("cluster stop --dir D");
+        Files.move(workingDirectory.resolve("D/data"), workingDirectory.resolve("elsewhere"));
 
         WexProcess host = startWex("node --dir D --host 127.0.0.1 --data-root elsewhere");
         host.waitWhileRunning(() -> findNodes(hasField("ready", true)
