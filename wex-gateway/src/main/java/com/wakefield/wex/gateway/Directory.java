@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The reference data that a gateway looks up: accounts, and the partition of each symbol. */
@@ -18,6 +19,7 @@ final class Directory {
 
     private final int tradingDay;
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(UNKNOWN_SYMBOL);
+    private final LongHashSet reroutedSymbols = new LongHashSet();
     private final Map<String, Account> accountsByUsername = new HashMap<>();
     private final Map<String, MemberPolicy> policiesByMember = new HashMap<>();
     private final Map<String, List<Account>> tradingAccountsByMember = new HashMap<>();
@@ -35,7 +37,7 @@ final class Directory {
         for (int index = 0; index < config.listings().size(); index++) {
             Listing listing = config.listings().get(index);
             if (index >= listings.size() || !listings.get(index).symbol().equals(listing.symbol())) {
-                partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition());
+                partitionsBySymbol.putIfAbsent(Symbols.encode(listing.symbol()), listing.partition());
             }
         }
         listings = config.listings();
@@ -52,6 +54,17 @@ final class Directory {
                         .computeIfAbsent(account.member(), member -> new ArrayList<>())
                         .add(account);
             }
+        }
+    }
+
+    /**
+     * The journal of {@code partition} lists {@code symbol}. If the files were edited to name another partition, the
+     * journal wins, because that is where the symbol's orders are.
+     */
+    void onListedSymbol(long symbol, int partition) {
+        int configuredPartition = findPartition(symbol);
+        if (configuredPartition != UNKNOWN_SYMBOL && configuredPartition != partition && reroutedSymbols.add(symbol)) {
+            partitionsBySymbol.put(symbol, partition);
         }
     }
 

@@ -67,7 +67,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         this.directory = new Directory(config);
         HedgeLimiter hedgeLimiter = new HedgeLimiter(config.getPartitionCount());
         this.partitions = IntStream.range(0, config.getPartitionCount())
-                .mapToObj(partition -> new PartitionClient(loop, config, node, partition, hedgeLimiter))
+                .mapToObj(partition -> new PartitionClient(loop, config, node, partition, directory, hedgeLimiter))
                 .toList();
         this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());

@@ -31,6 +31,7 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     private final EventLoop loop;
     private final int index;
+    private final Directory directory;
     private final ReportRouter reportRouter = new ReportRouter();
     private final QueueDelayController delayController = new QueueDelayController();
     private final Set<Long> connectedLoginTokens = new LinkedHashSet<>();
@@ -50,9 +51,16 @@ final class PartitionClient implements ReplicaLink.Listener {
     private long seenEpoch;
     private long seenPosition;
 
-    PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index, HedgeLimiter hedgeLimiter) {
+    PartitionClient(
+            EventLoop loop,
+            ClusterConfig config,
+            NodeConfig gateway,
+            int index,
+            Directory directory,
+            HedgeLimiter hedgeLimiter) {
         this.loop = loop;
         this.index = index;
+        this.directory = directory;
         this.window = new InputWindow(loop, delayController);
         this.linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.scheduler = new InputScheduler(loop, delayController, () -> isPrimaryAccepting() && window.hasCredit());
@@ -130,6 +138,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     @Override
     public void onSymbol(long symbol) {
         symbols.add(symbol);
+        directory.onListedSymbol(symbol, index);
     }
 
     /**
