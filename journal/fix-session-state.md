@@ -43,8 +43,22 @@ The first 32 unsaved requests used to be untimed, so a lone order could trade af
 - Subtracting the usual save time from the whole wait let a fast save hide time in the socket. The two parts are now bounded separately.
 - `QueueDelayController` forgets its estimate after an idle second, and then takes the next sample, a stall included, for the path. The shard keeps an estimator of its own.
 
-An order that is lost with a primary comes back seconds later, because the next one asks the engine to resend it. It now gets busy if it was first sent before the
-takeover, judged by the member's own two timestamps. A limit on the age of every resend would also refuse orders that only the member's own gap has delayed.
+An order that is lost with a primary comes back seconds later, because the next one asks the engine to resend it. The first rule made it busy if it was first sent before the
+takeover, judged by the member's own two timestamps. That was wrong: an engine keeps sending to a paused primary after the takeover, and 20 such orders traded 150 to 510 ms late.
+A failed proxy loses orders without any takeover. Now a resent order is busy if it was first sent before the connection's Logon. Its MsgSeqNum decides when the timestamps are equal. The cost is that an order which an engine
+stored while it was disconnected is busy too. A limit on the age of every resend would also refuse orders that only the member's own gap has delayed.
+
+The wait in a backup's proxy was first left out, although two of a member's three endpoints are backups. After a pause of 310 ms, 11 orders traded 20 to 290 ms late.
+
+| Option | Verdict |
+|---|---|
+| The backup inserts a FIX field | Impossible with TLS, which ends at the primary |
+| The backup closes connections after a pause | Every garbage collection would log members out |
+| The primary estimates the link's usual delay | Needs a steady stream of samples on every connection, and takes jitter for waiting |
+| The backup wraps each read in a frame that states its wait | Chosen: 5 bytes for each read, and one more copy at the primary for proxied connections only |
+
+The first byte tells a proxied stream from a direct one, so no port is added. A backup reads its members with the primary's own class, so waits also add up if a stale route chains two proxies.
+A connection is timed from its accept, because an order can wait with its Logon during an election.
 
 The cost is busy replies on a noisy machine. With synced journals, single orders 20 ms apart got 4 to 5% busy at a load average of 39 on 32 cores, and 10 to 16% at 55 without
 the warm-up, counting the order gateway's and the partition's. A quiet machine was not measured.

@@ -24,6 +24,7 @@ import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.ReplicatedNode;
 import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
@@ -213,8 +214,8 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         }
 
         @Override
-        public void serveConnection(Socket socket) {
-            requireNonNull(server).accept(socket, tls);
+        public void serveConnection(Socket socket, ArrivalEstimator arrivalEstimator) {
+            requireNonNull(server).accept(socket, arrivalEstimator, tls);
         }
 
         @Override

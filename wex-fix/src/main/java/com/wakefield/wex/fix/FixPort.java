@@ -3,6 +3,8 @@ package com.wakefield.wex.fix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.fix.session.SocketProxy;
+import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
@@ -30,7 +32,7 @@ final class FixPort {
         boolean isPrimary();
 
         /** Requires {@link #isPrimary}. */
-        void serveConnection(Socket socket);
+        void serveConnection(Socket socket, ArrivalEstimator arrivalEstimator);
 
         /** Returns the FIX endpoint of the primary, if that is another node and it responds. */
         Optional<Endpoint> findPrimaryEndpoint();
@@ -47,7 +49,13 @@ final class FixPort {
     private long primarySeenNs;
 
     /** Reads nothing, so the member's first bytes stay in the socket for the next handler. */
-    private record WaitingSocket(Socket socket, long deadlineNs) implements Socket.Handler {
+    private record WaitingSocket(Socket socket, ArrivalEstimator arrivalEstimator, long deadlineNs)
+            implements Socket.Handler {
+        void enableReading() {
+            socket.setInterest(true, false);
+            arrivalEstimator.onReadEnabled(socket);
+        }
+
         @Override
         public void onReadable() {}
 
@@ -90,9 +98,11 @@ final class FixPort {
     }
 
     private void accept(Socket socket) {
-        WaitingSocket waiting = new WaitingSocket(socket, loop.getNowNs() + PRIMARY_TIMEOUT_NS);
+        WaitingSocket waiting =
+                new WaitingSocket(socket, new ArrivalEstimator(loop), loop.getNowNs() + PRIMARY_TIMEOUT_NS);
         socket.setHandler(waiting);
         socket.setInterest(false, false);
+        waiting.arrivalEstimator().onReadDisabled();
         waitingSockets.add(waiting);
         pollTimer.schedule(0);
     }
@@ -123,16 +133,16 @@ final class FixPort {
 
     private boolean tryDispatch(WaitingSocket waiting, Optional<Endpoint> primary) {
         Socket socket = waiting.socket();
-        socket.setInterest(true, false);
         if (route.isPrimary()) {
-            route.serveConnection(socket);
+            waiting.enableReading();
+            route.serveConnection(socket, waiting.arrivalEstimator());
         } else if (primary.isPresent()) {
-            proxies.add(new SocketProxy(loop, socket, primary.get()));
+            waiting.enableReading();
+            proxies.add(new SocketProxy(loop, socket, waiting.arrivalEstimator(), primary.get()));
         } else if (loop.getNowNs() >= waiting.deadlineNs()) {
             socket.close();
             stopListening();
         } else {
-            socket.setInterest(false, false);
             return false;
         }
         return true;

@@ -118,6 +118,28 @@ class FailoverTest {
     }
 
     @Test
+    void shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfterTheTakeover() {
+        TestInitiator member = exchange.logOn("fix-1");
+        NodeConfig oldPrimary = exchange.getFixPrimary();
+        exchange.getProcess(oldPrimary).pause();
+        exchange.waitUntil(() -> exchange.getFixGateways(Node.Role.PRIMARY).size() == 2);
+        exchange.runForMs(200);
+        String resendHeader = "|43=Y|122=" + member.formatNow();
+        member.sendOrder("11=A");
+        exchange.runForMs(200);
+        exchange.getProcess(oldPrimary).resume();
+        exchange.waitUntil(member.getConnection()::isClosed);
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A");
+        member.expectMessage("35=2|7=2");
+
+        member.sendOrder("11=A|34=2" + resendHeader);
+
+        member.expectMessage("150=8|11=A|5002=100");
+    }
+
+    @Test
     void shouldKeepSessionsThroughAShortPauseOfThePrimary() {
         TestInitiator member = exchange.logOn("fix-1");
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OverloadTest {
     /** Large enough that a backlog is applied from memory. */
@@ -97,6 +98,57 @@ class OverloadTest {
     }
 
     @Test
+    void shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup() {
+        NodeConfig backup = exchange.getFixGateways(Node.Role.BACKUP).get(0);
+        TestInitiator member = exchange.logOn("fix-1", backup);
+        member.enterOrder("11=resting");
+
+        exchange.getProcess(backup).pause();
+        sendOrders(member, 0, 2_000);
+        member.send("35=F|11=cancel|41=resting");
+        exchange.runForMs(300);
+        exchange.getProcess(backup).resume();
+
+        assertThat(countAcceptedOrders(member, 2_000)).isZero();
+        member.expectMessage("150=4|11=cancel");
+        member.expectSilence();
+        member.enterOrder("11=after the pause");
+    }
+
+    @Test
+    void shouldReportTheWaitInAProxyAndAddItToTheWaitAtThePrimary() {
+        NodeConfig backup = exchange.getFixGateways(Node.Role.BACKUP).get(0);
+        TestInitiator member = exchange.logOn("fix-1", backup);
+
+        sendOrderDuringPauses(member, "11=A", List.of(backup));
+        assertThat(Integer.parseInt(member.expectMessage("150=0").get(WexTags.QUEUED_MICROS)))
+                .isBetween(2_500, 5_000);
+
+        sendOrderDuringPauses(member, "11=B", List.of(backup, exchange.getFixPrimary()));
+        member.expectMessage("150=8|11=B|5002=100");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PRIMARY", "BACKUP"})
+    void shouldRefuseAnOrderThatWaitedWithItsConnectionToBeAccepted(Node.Role role) {
+        NodeConfig node = exchange.getFixGateways(role).get(0);
+        TestInitiator member = exchange.logOn("fix-1");
+        member.getConnection().close();
+        exchange.runForMs(5);
+
+        exchange.getProcess(node).pause();
+        member.connect(node);
+        member.sendLogon("");
+        member.sendOrder("11=A");
+        exchange.runForMs(20);
+        exchange.getProcess(node).resume();
+
+        member.expectMessage("35=A");
+        member.expectMessage("150=8|11=A|5002=100");
+        member.enterOrder("11=B");
+    }
+
+    @Test
     void shouldAnswerBusyAndCopyNothingWhenAPartitionExpiresAnOrder() {
         TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
         TestInitiator member = exchange.logOn("fix-1");
@@ -164,8 +216,8 @@ class OverloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 20, 70})
-    void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs) {
+    @CsvSource({"4,PRIMARY", "20,PRIMARY", "70,PRIMARY", "4,BACKUP", "70,BACKUP"})
+    void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs, Node.Role endpointRole) {
         for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {
             for (NodeConfig target : exchange.getConfig().getFixGateways(0)) {
                 exchange.getSimulation()
@@ -175,7 +227,8 @@ class OverloadTest {
             }
         }
         exchange.killAndWipe(exchange.getFixPrimary());
-        TestInitiator member = exchange.logOn("fix-1");
+        TestInitiator member =
+                exchange.logOn("fix-1", exchange.getFixGateways(endpointRole).get(0));
 
         for (int index = 0; index < 2_000; index += 10) {
             sendOrders(member, index, index + 10);
@@ -209,6 +262,17 @@ class OverloadTest {
         member.sendOrder(fields);
         exchange.runForMs(3);
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+    }
+
+    /** Pauses each of {@code nodes} in turn for 3 ms, while the order is in its socket. */
+    private void sendOrderDuringPauses(TestInitiator member, String fields, List<NodeConfig> nodes) {
+        exchange.getProcess(nodes.get(0)).pause();
+        member.sendOrder(fields);
+        for (NodeConfig node : nodes) {
+            exchange.getProcess(node).pause();
+            exchange.runForMs(3);
+            exchange.getProcess(node).resume();
+        }
     }
 
     private static void sendOrders(TestInitiator member, int firstClOrdId, int endClOrdId) {

@@ -176,7 +176,12 @@ final class TestExchange implements AutoCloseable {
     }
 
     TestInitiator logOn(String username) {
-        TestInitiator initiator = connect(username);
+        return logOn(username, getFixPrimary());
+    }
+
+    TestInitiator logOn(String username, NodeConfig node) {
+        TestInitiator initiator = new TestInitiator(this, getAccount(username).credentials());
+        initiator.connect(node);
         initiator.sendLogon("");
         initiator.expectMessage("35=A");
         return initiator;

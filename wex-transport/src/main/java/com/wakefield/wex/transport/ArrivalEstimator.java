@@ -63,6 +63,16 @@ public final class ArrivalEstimator {
         hasUnreadInput = true;
     }
 
+    /** Call this when the loop polls {@code socket} again. If it is empty, later input has not waited meanwhile. */
+    public void onReadEnabled(Socket socket) {
+        if (!socket.mayHaveInput()) {
+            hasUnreadInput = false;
+            if (loop.getNowNs() >= overflowEndNs) {
+                endBacklog(loop.getNowNs());
+            }
+        }
+    }
+
     /**
      * Call this before writing to {@code socket}. The peer may answer the write before the next poll, and that answer
      * must not count as having waited through a slow iteration.

@@ -33,7 +33,6 @@ final class AdmissionControl {
     private final RoundTripEstimator saveLatency = new RoundTripEstimator();
     // For each unsaved request, its wait in the socket and then the time at which it was read.
     private final LongArrayQueue unsavedTimesNs = new LongArrayQueue();
-    private final long takeoverNs;
     private long endPosition;
     private long savedSocketWaitNs;
     private long savedReadNs;
@@ -42,7 +41,6 @@ final class AdmissionControl {
     AdmissionControl(EventLoop loop, Replica<?> replica) {
         this.loop = loop;
         this.replica = replica;
-        this.takeoverNs = loop.getNowNs();
         this.endPosition = replica.getEndPosition();
     }
 
@@ -69,18 +67,13 @@ final class AdmissionControl {
     }
 
     /**
-     * Returns whether an order gets busy at once. {@code batchIndex} counts its session's requests with the same
-     * {@code arrivalNs}.
+     * Returns whether an order gets busy at once. {@code batchIndex} counts its session's requests that were in the
+     * socket together.
      */
     boolean refusesOrder(long arrivalNs, int batchIndex) {
         long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveLatency.getPathDelayNs();
         return journalDelayNs > QueueDelayController.MAX_QUEUED_NS
                 || loop.getNowNs() - arrivalNs > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
-    }
-
-    /** An order that was first sent {@code ageNs} ago has waited out a failover if this node took over since. */
-    boolean refusesResentOrder(long ageNs) {
-        return ageNs > loop.getNowNs() - takeoverNs;
     }
 
     void onRequestAppended(long arrivalNs) {

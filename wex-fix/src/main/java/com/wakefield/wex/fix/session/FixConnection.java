@@ -13,6 +13,7 @@ import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
+import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
@@ -35,9 +36,9 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
     private String senderCompId = "";
     private boolean refused;
 
-    FixConnection(SessionServer server, Socket socket, @Nullable FixTls tls) {
+    FixConnection(SessionServer server, Socket socket, ArrivalEstimator arrivalEstimator, @Nullable FixTls tls) {
         this.server = server;
-        this.transport = new FixTransport(server.getLoop(), socket, tls, this);
+        this.transport = new FixTransport(server.getLoop(), socket, arrivalEstimator, tls, this);
         this.logonTimer =
                 server.getLoop().createTimer(() -> disconnect("no Logon within " + LOGON_TIMEOUT_SECONDS + " s"));
         logonTimer.schedule(SECONDS.toNanos(LOGON_TIMEOUT_SECONDS));

@@ -7,7 +7,7 @@ import com.wakefield.wex.transport.Socket;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of one FIX connection, through a {@link TlsLayer} if the port has TLS. */
+/** The bytes of one FIX connection, through {@link ProxyFraming} if it is proxied and a {@link TlsLayer} if set. */
 final class FixTransport implements ByteConnection.Handler {
     /** Also the most that one member can have read in one iteration of the event loop. */
     private static final int INPUT_CAPACITY = 16 * 1024;
@@ -18,12 +18,21 @@ final class FixTransport implements ByteConnection.Handler {
     private final ByteConnection connection;
     private final @Nullable TlsLayer tlsLayer;
     private final ArrivalEstimator arrivalEstimator;
+    private @Nullable ProxyFraming proxyFraming;
+    private boolean hasReceivedInput;
+    private boolean readEnabled = true;
 
-    FixTransport(EventLoop loop, Socket socket, @Nullable FixTls tls, ByteConnection.Handler handler) {
+    /** {@code arrivalEstimator} has timed {@code socket} since it was accepted. */
+    FixTransport(
+            EventLoop loop,
+            Socket socket,
+            ArrivalEstimator arrivalEstimator,
+            @Nullable FixTls tls,
+            ByteConnection.Handler handler) {
         this.loop = loop;
         this.handler = handler;
         this.socket = socket;
-        this.arrivalEstimator = new ArrivalEstimator(loop);
+        this.arrivalEstimator = arrivalEstimator;
         this.connection = new ByteConnection(socket, this, INPUT_CAPACITY);
         this.tlsLayer = tls == null ? null : new TlsLayer(loop, tls, connection, handler, INPUT_CAPACITY);
     }
@@ -49,15 +58,23 @@ final class FixTransport implements ByteConnection.Handler {
         return connection.getPendingBytes();
     }
 
-    /** Returns since when the input of the latest read may have waited in the socket. */
+    /** Returns since when the current input may have waited: in the socket, and before that in a backup's proxy. */
     long getArrivalNs() {
+        return getSocketArrivalNs() - (proxyFraming == null ? 0 : proxyFraming.getQueuedNs());
+    }
+
+    /** Returns since when the input of the latest read may have waited in the socket. */
+    long getSocketArrivalNs() {
         return arrivalEstimator.getArrivalNs();
     }
 
     void setReadEnabled(boolean enabled) {
         if (!enabled) {
             arrivalEstimator.onReadDisabled();
+        } else if (!readEnabled && !isClosed()) {
+            arrivalEstimator.onReadEnabled(socket);
         }
+        readEnabled = enabled;
         connection.setReadEnabled(enabled);
     }
 
@@ -73,10 +90,16 @@ final class FixTransport implements ByteConnection.Handler {
     public void onInput(ByteBuffer input) {
         loop.refreshTime();
         arrivalEstimator.onRead(input.limit(), input.limit() == INPUT_CAPACITY);
-        if (tlsLayer == null) {
-            handler.onInput(input);
+        if (!hasReceivedInput && input.hasRemaining()) {
+            hasReceivedInput = true;
+            if (ProxyFraming.isFrameStart(input.get(0))) {
+                proxyFraming = new ProxyFraming(connection, this::onMemberInput, INPUT_CAPACITY);
+            }
+        }
+        if (proxyFraming == null) {
+            onMemberInput(input);
         } else {
-            tlsLayer.decryptInput(input);
+            proxyFraming.decodeInput(input);
         }
     }
 
@@ -87,6 +110,14 @@ final class FixTransport implements ByteConnection.Handler {
         handler.onClose();
         if (tlsLayer != null) {
             tlsLayer.onClose();
+        }
+    }
+
+    private void onMemberInput(ByteBuffer input) {
+        if (tlsLayer == null) {
+            handler.onInput(input);
+        } else {
+            tlsLayer.decryptInput(input);
         }
     }
 }

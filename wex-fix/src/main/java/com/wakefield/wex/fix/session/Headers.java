@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix.session;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
@@ -50,12 +49,6 @@ final class Headers {
         if (ageSeconds > NANOSECONDS.toSeconds(dayAgeNs) + 1) {
             throw InvalidFieldException.forValue(FIX44Tags.OrigSendingTime, "within the current trading day");
         }
-    }
-
-    /** Returns how long ago a message with PossDupFlag was first sent, by the member's clock. */
-    static long getResendAgeNs(Fields fields) {
-        return MILLISECONDS.toNanos(
-                fields.getEpochMilli(FIX44Tags.SendingTime) - fields.getEpochMilli(FIX44Tags.OrigSendingTime));
     }
 
     /** Returns whether a Logout has to follow the Reject for {@code failure}. */

@@ -34,6 +34,7 @@ final class SessionProtocol {
     private final DeliveryProbe deliveryProbe;
     private final Timer readTimer;
     private final InboundGap gap = new InboundGap();
+    private long logonSeqNum;
     private long logonTimeMs;
     private long batchArrivalNs;
     private int batchIndex;
@@ -67,6 +68,7 @@ final class SessionProtocol {
         }
         sender.setNextExpectedSeqNum(logon.nextExpectedSeqNum());
         session.sendLogon(logon);
+        logonSeqNum = logon.msgSeqNum();
         logonTimeMs = logon.sendingTimeMs();
         heartbeats.start(logon.heartBtInt());
         deliveryProbe.start(SECONDS.toNanos(logon.heartBtInt()));
@@ -213,36 +215,38 @@ final class SessionProtocol {
                     BusinessRejectReasonValues.NotAuthorized,
                     "a drop copy may not send requests"));
         } else {
-            journalRequest(fields, refusedTag);
+            journalRequest(fields, msgSeqNum, refusedTag);
         }
     }
 
-    private void journalRequest(Fields fields, int refusedTag) {
+    private void journalRequest(Fields fields, long msgSeqNum, int refusedTag) {
         if (fields.isSet(FIX44Tags.PossDupFlag)) {
             long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
             Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
         }
-        batchIndex = transport.getArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
-        batchArrivalNs = transport.getArrivalNs();
+        batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
+        batchArrivalNs = transport.getSocketArrivalNs();
         if (server.getLimits().exceedsMemoryShare(account.session())) {
             session.restrictToCancels();
         }
-        boolean busy = isBusy(fields);
+        boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
         server.getCounters().localBusyCount += busy ? 1 : 0;
         DirectBuffer input = server.getRequestParser().parse(fields, account.session(), refusedTag, busy, logonTimeMs);
         server.getInputs().appendInput(input);
-        server.getAdmission().onRequestAppended(batchArrivalNs);
+        server.getAdmission().onRequestAppended(transport.getArrivalNs());
     }
 
-    private boolean isBusy(Fields fields) {
-        if (!RequestParser.isOrder(fields.getMsgType())) {
-            return false;
-        }
-        AdmissionControl admission = server.getAdmission();
-        return !session.getLink().isLoggedIn()
-                || admission.refusesOrder(batchArrivalNs, batchIndex)
-                || (fields.isSet(FIX44Tags.PossDupFlag)
-                        && admission.refusesResentOrder(Headers.getResendAgeNs(fields)));
+    private boolean refusesOrder(Fields fields, long msgSeqNum) {
+        return precedesLogon(fields, msgSeqNum)
+                || !session.getLink().isLoggedIn()
+                || server.getAdmission().refusesOrder(transport.getArrivalNs(), batchIndex);
+    }
+
+    /** Such a message was lost with an earlier connection, perhaps in a node that has failed. */
+    private boolean precedesLogon(Fields fields, long msgSeqNum) {
+        return msgSeqNum < logonSeqNum
+                && fields.isSet(FIX44Tags.PossDupFlag)
+                && fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs;
     }
 
     private void requestMissingMessages() {

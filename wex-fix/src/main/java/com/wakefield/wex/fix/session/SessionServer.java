@@ -13,6 +13,7 @@ import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Socket;
@@ -79,8 +80,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         resumeSessions();
     }
 
-    public void accept(Socket socket, @Nullable FixTls tls) {
-        FixConnection connection = new FixConnection(this, socket, tls);
+    public void accept(Socket socket, ArrivalEstimator arrivalEstimator, @Nullable FixTls tls) {
+        FixConnection connection = new FixConnection(this, socket, arrivalEstimator, tls);
         connections.add(connection);
         unauthenticated.add(connection);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
@@ -48,7 +49,9 @@ class FixTransportTest {
     /** Also gets past a socket's first two reads, which the network defers to an iteration that does not wait. */
     private Socket connectMember() throws IOException {
         Endpoint endpoint = loop.getNetwork()
-                .listen(new Endpoint("127.0.0.1", 0), socket -> new FixTransport(loop, socket, null, handler))
+                .listen(
+                        new Endpoint("127.0.0.1", 0),
+                        socket -> new FixTransport(loop, socket, new ArrivalEstimator(loop), null, handler))
                 .getEndpoint();
         Socket member = new Socket(endpoint.host(), endpoint.port());
         member.getOutputStream().write(0);
