@@ -20,7 +20,7 @@ instead of 313, but lets the gateway tell valid FIX that it does not support fro
 system shows as a rejected order. A session-level Reject often leaves the order pending there.
 
 The refused tag is in Text only. A new custom tag would make every engine with the released dictionary reject the report. The same trap caught
-QueuedMicros, which I first added to OrderCancelReject as well; the validation in `RandomFaultsTest` found it.
+QueuedMicros, which was first added to OrderCancelReject as well; the validation in `RandomFaultsTest` found it.
 
 ## Which fields have no effect
 

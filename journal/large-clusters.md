@@ -69,8 +69,8 @@ So 52 new seeds of `wex chaos --fix-shards 0` ran on 8-core VMs (903455d), and t
 | 2 | 3.0 and 3.6 s | At 375,000/s, which saturates the VM: one replica restarted just before or after another was cut off |
 
 So a long gap is the start time of a JVM on a saturated machine, after a double fault. One run failed: seed 2170 at 150,000/s had
-54 `FEED_CATCH_UP` violations. Two replicas of a partition were restarting from second 3 until about the time that load eased. I
-believe that the checker ends an outage at the election, although nothing is saved until a backup has recovered; 5cd8d20
+54 `FEED_CATCH_UP` violations. Two replicas of a partition were restarting from second 3 until about the time that load eased. The
+checker probably ends an outage at the election, although nothing is saved until a backup has recovered; 5cd8d20
 changed that.
 
 ## Other runs
@@ -103,7 +103,7 @@ The last are at 3.2, 4.3 and 3.6 times the floor's p99. A load host lost about o
 
 The floor's p99 was 15.4 ms before them and 9.0 after. At 7,143 subscribers a relay and its subscriber host carry 40,000 packets/s each
 way, with the tunnel at 70% of a core. A little steal then causes loss, loss looks like silence, and reconnections add packets. The
-other 33 hosts caught up within 860 ms. The one earlier run of this size was clean. **I do not know whether that was luck, or whether the
+other 33 hosts caught up within 860 ms. The one earlier run of this size was clean. **It is not known whether that was luck, or whether the
 faster feed failover since then makes this worse.** The recommended 51 relays were not run, for lack of VM time.
 
 The fault run with 150,000 subscribers failed again, with 40 violations on the one host that held the lost relay's subscribers. That

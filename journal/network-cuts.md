@@ -25,7 +25,7 @@ A primary hands over when more gateways come through one backup than directly. E
 
 ## Asking members to move
 
-A gateway cannot tell a paused partition from its own isolation, so it asks other gateways. My first rule for silence was to move whenever no replica responded. It was wrong twice:
+A gateway cannot tell a paused partition from its own isolation, so it asks other gateways. The first rule for silence was to move whenever no replica responded. It was wrong twice:
 
 - With the other gateway dead and one partition paused, it disconnected members who could still trade. A refused connection now counts as an answer.
 - The simulator left a gateway with one responsive replica that was cut from the other two. Only a responsive primary counts now.

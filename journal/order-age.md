@@ -14,7 +14,7 @@ accepted up to 1 s late, and nothing measured a wait in a socket or in a resent 
 The clock offset is a lower bound, which decays by 200 parts per million, so a delayed reply cannot make an old order look new. A probe's reply says how
 long it may have queued, and a sample raises the estimate only by what is left. Otherwise a standing queue would become distance within a second.
 
-## What I got wrong
+## Wrong guesses
 
 - **An empty socket does not mean that the old input has ended.** After pausing a gateway for 1 s at 20,000 orders/s, 7,859 orders still traded, up to 0.89 s late. Only 110 KB had
   fit in the receive buffer, and the sender's kernel delivered the rest after reads of 35 to 63 KB that had emptied it. Now such a backlog keeps its age until a
@@ -35,14 +35,14 @@ The credit rate stays. Age alone acts only after 5 ms of queueing, in which one 
 ## Sharing the window
 
 Round-robin service did not protect a light sender, because a flood of cancels, which never expire, kept the window full. A session may now have four times the free part in flight,
-as in the dynamic thresholds of shared-memory switches. I rejected shrinking the window on latency: a slow sync looks like a queue, and would throttle a healthy surge.
+as in the dynamic thresholds of shared-memory switches. Shrinking the window on latency was rejected: a slow sync looks like a queue, and would throttle a healthy surge.
 A full socket is unambiguous, so that halves it. In a simulated flood on a link that had just become slow, the light sender got a `BUSY` in 13 of 30 seeds without that, and in 5 of 60 with it.
 Those came from the unmeasured new latency: with the link measured first, it is 0 of 60.
 
 On a real cluster that was not enough: a flood of cancels still gave another member 13 to 17% `BUSY`. There were two causes. The flooder's share was a standing queue of 5 ms, so a session with
 more than a window waiting now gets an eighth of it. And its 250,000 held cancels were on the heap, where one collection took 285 ms; they are in native chunks now. Unsynced, four
 floods of 2 s at 0.6 to 2.3 million messages/s then gave 1%, 0, 0 and 0, on a host so loaded that it gave 2.5% without a flood. Synced on a disk shared with other work, they gave 2 to 17%, with
-stalls of 15 to 35 ms; I did not separate the flood's own writes from the rest.
+stalls of 15 to 35 ms; the flood's own writes were not separated from the rest.
 
 The cost of expensive orders is metered in the matcher. Feedback to gateways would come only after a whole window of them had been journaled.
 

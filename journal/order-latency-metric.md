@@ -25,7 +25,7 @@ The cost per request and answer, in a loop over 600 logins with 256 requests in 
 | 4,096 slots, which timed 94.1% | 26 |
 | 65,536 slots, without recording in the histogram | 21 |
 
-At 170,000 messages/s that is 0.7% of a gateway's core. I kept the large table: cancels pile up during a failover, which is when the figure matters.
+At 170,000 messages/s that is 0.7% of a gateway's core. The large table stays: cancels pile up during a failover, which is when the figure matters.
 
 ## From gateways to one figure
 
@@ -50,7 +50,7 @@ run that averaged its readings. The p99 in ms, as generator / page; a page's fig
 | One of two gateways, 60 ms; arrival at the earliest possible time | 55 / 73, 73 / 67 | |
 | The same; arrivals spread over the pause | 41 / 33, 61 / 40, 45 / 20, 47 / 36 | 22 / 17, 28 / 22, 64 / 48 |
 
-A paused gateway is the hard case. It knows only that a request arrived during the pause. I first used the bound that admission uses, which charges
+A paused gateway is the hard case. It knows only that a request arrived during the pause. The first version used the bound that admission uses, which charges
 every request the whole pause: the page never showed less than 63 ms. Spreading the arrivals evenly gives a figure that is a fifth to a quarter too low
 over the same ten seconds. Only about 1.5% of the answers are slow there, so the p99 lies on a steep part of the distribution, and the time after
 the gateway's write is missing. Receive timestamps from the kernel would be exact, but Java's sockets do not offer them.

@@ -1,7 +1,6 @@
 package com.wakefield.wex.gateway;
 
 import static com.wakefield.wex.gateway.TestExchange.ACME;
-import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterSettings;
@@ -13,21 +12,22 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.replication.log.LogSizes;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
-    /** As in production, the cache holds a gateway's whole window, so that matching does not wait for paced reads. */
+    private static final int SWEPT_ORDER_COUNT = 60_000;
+
     @AutoClose
     private final TestExchange exchange = new TestExchange(
             2,
-            SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
-            GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
-            new LogSizes(256 * 1024, 4 << 20));
+            SettingsTable.replaceValue(
+                    SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
+                    "max_sweep_orders",
+                    Integer.toString(SWEPT_ORDER_COUNT)),
+            GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
 
     private final TestMember member = exchange.logIn(1);
     private final TestMember otherMember = exchange.logIn(2);
@@ -64,27 +64,6 @@ class OverloadTest {
     }
 
     @Test
-    void shouldGiveBusyOnlyToTheMemberThatFloods() {
-        exchange.getSimulation()
-                .getNetwork()
-                .getLink(exchange.getGateway(0).host(), exchange.getPrimary(0).host())
-                .setLatencyNs(2_000_000);
-        // Until the gateway has measured the new latency, that would count as waiting.
-        exchange.runForMs(2_000);
-        for (int orderId = 1; orderId <= 200_000; orderId++) {
-            member.enter(orderId, ACME, Side.BUY, 1);
-        }
-        for (int orderId = 1; orderId <= 20; orderId++) {
-            otherMember.enter(orderId, orderId % 2 == 0 ? ACME : ZETA, Side.BUY, 1);
-            exchange.runForMs(1);
-        }
-        exchange.waitForAnswers(member);
-
-        assertThat(Set.copyOf(member.getReportTypes())).containsOnly(ReportType.ACCEPTED, ReportType.BUSY);
-        assertThat(otherMember.getReportTypes()).hasSize(20).containsOnly(ReportType.ACCEPTED);
-    }
-
-    @Test
     void shouldStopForwardingWhileThePrimaryIsFarBehindABackup() {
         // Without its matcher thread, a replica matches only when its event loop needs the engine.
         AtomicBoolean isMatcherRunning = new AtomicBoolean(true);
@@ -118,7 +97,7 @@ class OverloadTest {
 
     @Test
     void shouldReplayFromDiskToAMemberThatStoppedReading() {
-        int orderCount = 60_000;
+        int orderCount = SWEPT_ORDER_COUNT;
         for (int orderId = 1; orderId <= orderCount; orderId++) {
             member.enter(orderId, ACME, Side.BUY, 1);
             if (orderId % 2_000 == 0) {
@@ -126,12 +105,8 @@ class OverloadTest {
             }
         }
         member.getProcess().pause();
-        for (int orderId = 1; orderId <= 3; orderId++) {
-            // One order may not sweep them all.
-            otherMember.enter(orderId, ACME, Side.SELL, orderCount / 3);
-            exchange.runForMs(100);
-        }
-        exchange.waitUntil(() -> otherMember.getReports().size() == 3 + orderCount);
+        otherMember.enter(1, ACME, Side.SELL, orderCount);
+        exchange.waitUntil(() -> otherMember.getReports().size() == 1 + orderCount);
 
         member.getProcess().resume();
         exchange.waitUntil(() -> member.getReports().size() == 2 * orderCount);

@@ -60,11 +60,11 @@ class SlowNetworkTest {
             getLink(backup, exchange.getGateway(0)).setBlocked(true);
         }
 
-        enterOrders(member, 2_500);
+        enterOrders(member, 40_000);
         exchange.waitForAnswers(member);
 
         // Orders are refused from when the first answer is overdue until the primary becomes the source of reports.
-        assertThat(member.getReportTypes()).hasSize(2_500).endsWith(ReportType.ACCEPTED);
+        assertThat(member.getReportTypes()).hasSize(40_000).endsWith(ReportType.ACCEPTED);
         assertThat(member.getReports())
                 .filteredOn(report -> report.orderId() > 400 && report.orderId() <= 700)
                 .allMatch(report -> report.type() == ReportType.BUSY);

@@ -63,11 +63,10 @@ final class RandomScenario {
         injector.restartCorruptedNodes();
         if (random.nextBoolean()) {
             exchange.waitUntilRecovered();
-            if (random.nextBoolean()) {
-                new LastingFailure(exchange).verifyAvailability();
-            } else {
-                new PermanentCuts(exchange).verifyAvailability();
-            }
+            new LastingFailure(exchange).verifyAvailability();
+        } else if (random.nextBoolean()) {
+            exchange.waitUntilRecovered();
+            new PermanentCuts(exchange).verifyAvailability();
         }
         exchange.verify();
     }

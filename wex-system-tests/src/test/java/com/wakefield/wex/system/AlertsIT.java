@@ -21,6 +21,7 @@ import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.agrona.IoUtil;
@@ -93,7 +94,13 @@ class AlertsIT extends SystemTestBase {
                 .distinct()
                 .toList();
 
-        assertThat(selectors).isNotEmpty();
+        assertThat(selectors)
+                .extracting(selector -> selector.replaceFirst("\\{.*", ""))
+                .containsAll(Pattern.compile("wex_\\w+")
+                        .matcher(Files.readString(RULES))
+                        .results()
+                        .map(MatchResult::group)
+                        .toList());
         for (String selector : selectors) {
             WexProcess.waitUntil(
                     "a series " + selector, () -> !runQuery(selector).isEmpty());

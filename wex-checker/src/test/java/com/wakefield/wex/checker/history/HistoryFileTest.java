@@ -65,6 +65,15 @@ class HistoryFileTest {
     }
 
     @Test
+    void shouldReadFormatVersion2() throws IOException {
+        byte[] bytes = Files.readAllBytes(history.path());
+        bytes[HistoryFormat.VERSION_OFFSET] = 2;
+        Files.write(history.path(), bytes);
+
+        assertThat(readDigests()).isEqualTo(recordedDigests);
+    }
+
+    @Test
     void shouldRefuseAnotherFormatVersion() throws IOException {
         flipBit(HistoryFormat.VERSION_OFFSET + 1);
 

@@ -91,7 +91,7 @@ public final class ClusterOptions {
     @Option(
             names = "--set",
             paramLabel = "KEY=VALUE",
-            description = "A setting of the cluster file, such as sync_before_ack=true.")
+            description = "A setting of the cluster file, such as feed_interval_ms=50.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
     /** Writes the files of a cluster that runs on this machine. {@code --set} overrides {@code defaultSettings}. */
