@@ -203,3 +203,25 @@ A reading of these for lost data and wrong answers found none.
 | A copy once its journal has caught up | Votes compare journals, and serving still waits for the state. A replica that is applying refuses a shorter candidate, so it costs only time |
 | Sparse segments, and the paced fill | Only the spare file is filled, and it is renamed after its sync. Holes read as zeros. A full disk can now fail an append, which precedes its acknowledgement |
 | Applying a FIX entry in its iteration | Only saved entries are applied, and `deliveredPosition` is updated after each read of the peers, before anything is sent |
+
+## Fourth review
+
+This covers the changes to existing tests and checks since d91f78b.
+
+| Change | Verdict |
+|---|---|
+| The gateway's `OverloadTest`: a 4 MiB cache, and a sweep split in three | Weaker: the replay fitted in memory. Both restored |
+| Its flood test waits 2 s after slowing the link, and has that cache | Easier, but necessary: an unmeasured delay counts as waiting, and disk reads are paced. Either omission gives the light sender `BUSY`. Now `OrderFloodTest` |
+| `SlowNetworkTest` sent 2,500 orders instead of 40,000 | Weaker. Restored |
+| Permanent cuts replaced half of the simulator's lasting failures | Weaker. Restored, beside the cuts |
+| No test read an older history, or required an alert's series to be exported | Weaker. Both restored |
+| The checker accepts any larger OrderQty for a FIX replace that closes its order | Weaker. Only `OrderEntryTest` requires CumQty |
+| The FIX `OverloadTest` turns syncing off, and expects 32 more busy replies | Stricter, in the old mode. With syncing, backups 70 ms away cause 67 busy replies in 2,000 |
+| 7-byte sockets: pipelined cancels instead of orders | As strict |
+| Orders that wait out a failover expire; a resend after a cancel gets `DUPLICATE`; `queuedUs` may exceed 5,000 in `BUSY` and `DUPLICATE` | Required by guarantees 6 and 7 |
+| `FixIT`, `OrderIT` and `RecoveryIT` retry after `BUSY` | Necessary on shared machines. None now shows that a first order is accepted |
+| `ClOrdIdSetTest` allows 90 bytes instead of 20 | Necessary: exact comparison stores the text |
+| `ItchFeedTest`, `SubscriberSessionTest`, `RebuildTest`, the `OpenFeed` sample, the slow-primary test, the planted bugs | As strict, or stricter |
+
+`QUEUE_LIMIT`'s check of send times is new, and lenient. It allows 255 ms in real runs and 10 ms in the simulator, and skips FIX. So a clean
+`wex chaos` run shows only that no native order was grossly late.
