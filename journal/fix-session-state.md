@@ -33,7 +33,7 @@ Each of these changes alters the stored messages, and so the state hash. The rul
 lacks, such as an order's flags, must not be collected while replaying old inputs either, or a node that replays would differ from one that loads the snapshot.
 So a replace that states flags is refused for an order from before the upgrade, and earlier fills are not repeated.
 
-A mistake: amending OrderQty to CumQty made `wex check` report every such replace. I had adapted the checker's event hash but not its comparison of a request with
+A mistake: amending OrderQty to CumQty made `wex check` report every such replace. The checker's event hash had been adapted, but not its comparison of a request with
 its answer, and no test had such a replace. A load run on a real cluster found it.
 
 ## The wait in the shard
@@ -54,8 +54,11 @@ The wait in a backup's proxy was first left out, although two of a member's thre
 |---|---|
 | The backup inserts a FIX field | Impossible with TLS, which ends at the primary |
 | The backup closes connections after a pause | Every garbage collection would log members out |
-| The primary estimates the link's usual delay | Needs a steady stream of samples on every connection, and takes jitter for waiting |
-| The backup wraps each read in a frame that states its wait | Chosen: 5 bytes for each read, and one more copy at the primary for proxied connections only |
+| The backup wraps each read in a frame that states its wait | Not enough: after a cut, TCP retransmitted orders that then traded up to 529 ms late. The link to the order gateway had the same fault |
+| The receiver compares the sender's timestamps with their lowest delay | Without a round trip there is no scale for the jitter margin |
+| The frame also states when it should arrive, on the primary's clock | Chosen, with the `LinkProber` that order gateways already use. It costs 14 bytes for each frame, a copy at each end, and five probes a second |
+
+The link to the order gateway uses the same prober and the `InputTime` message. It probes only every 200 ms, because each session has its own link.
 
 The first byte tells a proxied stream from a direct one, so no port is added. A backup reads its members with the primary's own class, so waits also add up if a stale route chains two proxies.
 A connection is timed from its accept, because an order can wait with its Logon during an election.

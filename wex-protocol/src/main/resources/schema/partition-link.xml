@@ -68,16 +68,16 @@
     <field name="symbol" id="1" type="int64"/>
   </sbe:message>
 
-  <sbe:message name="LinkProbe" id="59" sinceVersion="2" description="From a gateway. Any replica replies at once."/>
+  <sbe:message name="LinkProbe" id="59" sinceVersion="2" description="From a gateway to a replica, or from a FIX gateway to a gateway."/>
 
   <sbe:message name="LinkProbeReply" id="60" sinceVersion="2">
-    <field name="replicaTimeNs" id="1" type="int64" description="On the replica's monotonic clock."/>
+    <field name="timeNs" id="1" type="int64" description="On the sender's monotonic clock."/>
     <field name="maxQueuedNs" id="2" type="int64" description="The longest that the probe can have waited there."/>
   </sbe:message>
 
-  <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway, for the inputs that follow.">
+  <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway or FIX gateway, for the inputs that follow.">
     <field name="expectedArrivalNs" id="1" type="int64"
-      description="On the primary's monotonic clock. Any later time adds to an input's queuedUs."/>
+      description="On the receiver's monotonic clock. Any later time adds to an input's queuedUs."/>
   </sbe:message>
 
   <sbe:message name="StallStatus" id="62" sinceVersion="2" description="From a replica, on each change.">

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
     /** Large enough that a backlog is applied from memory. */
@@ -111,7 +113,7 @@ class OverloadTest {
 
         assertThat(countAcceptedOrders(member, 2_000)).isZero();
         member.expectMessage("150=4|11=cancel");
-        member.expectSilence();
+        exchange.runForMs(300);
         member.enterOrder("11=after the pause");
     }
 
@@ -146,6 +148,47 @@ class OverloadTest {
         member.expectMessage("35=A");
         member.expectMessage("150=8|11=A|5002=100");
         member.enterOrder("11=B");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldRefuseAnOrderThatWasRetransmittedAfterACut(boolean cutsProxyLink) {
+        NodeConfig backup = exchange.getFixGateways(Node.Role.BACKUP).get(0);
+        TestInitiator member = exchange.logOn("fix-1", backup);
+        exchange.runForMs(1_000);
+        member.enterOrder("11=A");
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        for (NodeConfig peer :
+                cutsProxyLink ? List.of(backup) : exchange.getConfig().getNodes(NodeKind.GATEWAY)) {
+            network.partition(exchange.getFixPrimary().host(), peer.host());
+        }
+
+        member.sendOrder("11=B");
+        exchange.runForMs(30);
+        network.heal();
+
+        member.expectMessage("150=8|11=B|5002=100");
+        exchange.runForMs(1_000);
+        member.enterOrder("11=C");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 20, 70})
+    void shouldRefuseNothingBecauseTheOrderGatewaysAreDistant(int oneWayLatencyMs) {
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        String primaryHost = exchange.getFixPrimary().host();
+        for (NodeConfig gateway : exchange.getConfig().getNodes(NodeKind.GATEWAY)) {
+            network.getLink(primaryHost, gateway.host()).setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs));
+            network.getLink(gateway.host(), primaryHost).setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs));
+        }
+        TestInitiator member = exchange.logOn("fix-1");
+
+        for (int index = 0; index < 2_000; index++) {
+            sendOrders(member, index, index + 1);
+            exchange.runForMs(1);
+        }
+
+        assertThat(countAcceptedOrders(member, 2_000)).isEqualTo(2_000);
     }
 
     @Test

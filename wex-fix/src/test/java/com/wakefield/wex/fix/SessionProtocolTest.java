@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
@@ -256,7 +258,14 @@ class SessionProtocolTest {
 
     @Test
     void shouldDeliverIntactMessagesThroughABackupWhenSocketsTakeAFewBytesAtATime() {
-        exchange.getSimulation().getNetwork().setSocketBufferBytes(7);
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        network.setSocketBufferBytes(7);
+        // At 7 bytes in each round trip of the default latency, a single order would exceed the queue limit.
+        for (NodeConfig source : exchange.getConfig().nodes()) {
+            for (NodeConfig target : exchange.getConfig().nodes()) {
+                network.getLink(source.host(), target.host()).setLatencyNs(10_000);
+            }
+        }
         TestInitiator member =
                 new TestInitiator(exchange, exchange.getAccount("fix-1").credentials());
         member.connect(exchange.getFixGateways(Node.Role.BACKUP).get(0));

@@ -5,6 +5,9 @@ import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.InputTimeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
@@ -14,6 +17,7 @@ import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +38,11 @@ final class MemberConnection implements ConnectionHandler {
     private final List<Integer> readableSessions;
     private final ResumePositions resumePositions;
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
+    private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
     private @Nullable MemberLogin login;
+
+    /** A FIX gateway's link is inside the exchange, so any time after this counts as waiting. */
+    private long expectedArrivalNs = Long.MAX_VALUE;
 
     MemberConnection(
             EventLoop loop,
@@ -119,7 +127,13 @@ final class MemberConnection implements ConnectionHandler {
     @Override
     public void onFrame(Connection source, Frame frame) {
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
-            login.onRequest(frame.decode(requestDecoder), connection.getArrivalNs());
+            login.onRequest(frame.decode(requestDecoder), Math.min(connection.getArrivalNs(), expectedArrivalNs));
+        } else if (frame.getType() == InputTimeDecoder.TEMPLATE_ID
+                && account.protocol().isFix()) {
+            expectedArrivalNs = frame.decode(timeDecoder).expectedArrivalNs();
+        } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID
+                && account.protocol().isFix()) {
+            LinkProber.answerProbe(loop, connection, new LinkProbeReplyEncoder());
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {

@@ -26,6 +26,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,7 +184,10 @@ final class ReplicaLink implements ConnectionHandler {
                 creditPerMs = ackDecoder.creditPerMs();
                 listener.onAck(this, ackDecoder);
             }
-            case LinkProbeReplyDecoder.TEMPLATE_ID -> prober.onReply(frame.decode(probeReplyDecoder));
+            case LinkProbeReplyDecoder.TEMPLATE_ID -> {
+                frame.decode(probeReplyDecoder);
+                prober.onReply(probeReplyDecoder.timeNs(), probeReplyDecoder.maxQueuedNs(), connection.getArrivalNs());
+            }
             case SessionStatusDecoder.TEMPLATE_ID ->
                 listener.getReportRouter().onSessionStatus(this, frame.decode(sessionStatusDecoder));
             case StallStatusDecoder.TEMPLATE_ID -> {

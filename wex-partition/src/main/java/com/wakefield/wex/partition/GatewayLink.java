@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.collections.IntHashSet;
 
@@ -88,7 +89,7 @@ final class GatewayLink {
                 inputReceiver.onOrderInput(frame);
             }
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
-            case LinkProbeDecoder.TEMPLATE_ID -> answerProbe();
+            case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
@@ -119,14 +120,6 @@ final class GatewayLink {
     }
 
     /** The rest of this iteration must not count as time on the wire. */
-    private void answerProbe() {
-        connection
-                .append(probeReplyEncoder)
-                .replicaTimeNs(loop.getNowNs())
-                .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs());
-        connection.flushUnlessPaced();
-    }
-
     private void subscribe(SubscribeReportsDecoder request) {
         int session = request.session();
         if (session < 1 || session > MarketRules.MAX_SESSION || request.nextReportSequence() < 1) {

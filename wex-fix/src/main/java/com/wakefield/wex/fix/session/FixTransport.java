@@ -7,7 +7,7 @@ import com.wakefield.wex.transport.Socket;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of one FIX connection, through {@link ProxyFraming} if it is proxied and a {@link TlsLayer} if set. */
+/** The bytes of one FIX connection, through a {@link ProxyLink} if it is proxied and a {@link TlsLayer} if set. */
 final class FixTransport implements ByteConnection.Handler {
     /** Also the most that one member can have read in one iteration of the event loop. */
     private static final int INPUT_CAPACITY = 16 * 1024;
@@ -18,7 +18,7 @@ final class FixTransport implements ByteConnection.Handler {
     private final ByteConnection connection;
     private final @Nullable TlsLayer tlsLayer;
     private final ArrivalEstimator arrivalEstimator;
-    private @Nullable ProxyFraming proxyFraming;
+    private @Nullable ProxyLink proxyLink;
     private boolean hasReceivedInput;
     private boolean readEnabled = true;
 
@@ -34,18 +34,29 @@ final class FixTransport implements ByteConnection.Handler {
         this.socket = socket;
         this.arrivalEstimator = arrivalEstimator;
         this.connection = new ByteConnection(socket, this, INPUT_CAPACITY);
-        this.tlsLayer = tls == null ? null : new TlsLayer(loop, tls, connection, handler, INPUT_CAPACITY);
+        this.tlsLayer =
+                tls == null ? null : new TlsLayer(loop, tls, connection, this::appendOutput, handler, INPUT_CAPACITY);
+    }
+
+    /** Makes this one end of a {@link ProxyLink}. The accepting end does so by itself, at the first frame. */
+    ProxyLink openProxyLink() {
+        hasReceivedInput = true;
+        proxyLink = new ProxyLink(loop, connection, arrivalEstimator, this::onPayload, INPUT_CAPACITY);
+        return proxyLink;
     }
 
     void append(ByteBuffer message) {
         if (tlsLayer == null) {
-            connection.appendBytes(message);
+            appendOutput(message);
         } else {
             tlsLayer.append(message);
         }
     }
 
     void flush() {
+        if (isClosed()) {
+            return;
+        }
         if (tlsLayer != null) {
             tlsLayer.encryptOutput();
         }
@@ -60,7 +71,7 @@ final class FixTransport implements ByteConnection.Handler {
 
     /** Returns since when the current input may have waited: in the socket, and before that in a backup's proxy. */
     long getArrivalNs() {
-        return getSocketArrivalNs() - (proxyFraming == null ? 0 : proxyFraming.getQueuedNs());
+        return proxyLink == null ? getSocketArrivalNs() : proxyLink.getArrivalNs();
     }
 
     /** Returns since when the input of the latest read may have waited in the socket. */
@@ -92,14 +103,14 @@ final class FixTransport implements ByteConnection.Handler {
         arrivalEstimator.onRead(input.limit(), input.limit() == INPUT_CAPACITY);
         if (!hasReceivedInput && input.hasRemaining()) {
             hasReceivedInput = true;
-            if (ProxyFraming.isFrameStart(input.get(0))) {
-                proxyFraming = new ProxyFraming(connection, this::onMemberInput, INPUT_CAPACITY);
+            if (ProxyLink.isFrameStart(input.get(0))) {
+                openProxyLink();
             }
         }
-        if (proxyFraming == null) {
-            onMemberInput(input);
+        if (proxyLink == null) {
+            onPayload(input);
         } else {
-            proxyFraming.decodeInput(input);
+            proxyLink.decodeInput(input);
         }
     }
 
@@ -113,7 +124,15 @@ final class FixTransport implements ByteConnection.Handler {
         }
     }
 
-    private void onMemberInput(ByteBuffer input) {
+    private void appendOutput(ByteBuffer bytes) {
+        if (proxyLink == null) {
+            connection.appendBytes(bytes);
+        } else {
+            proxyLink.appendData(bytes, 0);
+        }
+    }
+
+    private void onPayload(ByteBuffer input) {
         if (tlsLayer == null) {
             handler.onInput(input);
         } else {

@@ -12,6 +12,9 @@ import com.wakefield.wex.transport.Clock;
 
 /** The checks of the standard header that FIX 4.4 prescribes. */
 final class Headers {
+    /** Engines read sequence numbers as 32 bits, and could not parse a Reject that names a higher one. */
+    static final int MAX_SEQ_NUM = Integer.MAX_VALUE;
+
     private static final long MAX_CLOCK_DIFFERENCE_SECONDS = 120;
 
     private Headers() {}

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +12,8 @@ import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.InputTimeEncoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
@@ -22,6 +25,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,9 @@ final class NativeLink implements ConnectionHandler {
     private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
 
+    /** Orders that are sent within this time share one InputTime. */
+    private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(50);
+
     private final SessionServer server;
     private final Account account;
     private final Runnable reportListener;
@@ -60,10 +67,13 @@ final class NativeLink implements ConnectionHandler {
     private final CancelWatchdog watchdog;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
+    private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
     private final ReportDecoder report = new ReportDecoder();
     private final long[] replayEndsByPartition;
     private final BitSet replayingPartitions = new BitSet();
     private @Nullable Connection connection;
+    private @Nullable LinkProber prober;
+    private long batchStartNs;
     private long gatewayIndex;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
     private long firstRequestId;
@@ -112,6 +122,8 @@ final class NativeLink implements ConnectionHandler {
         if (Requests.isCancel(request.action())) {
             lastCancelRequestId = request.requestId();
             watchdog.onCancelSent();
+        } else if (loggedIn) {
+            startBatchIfDue();
         }
         if (loggedIn) {
             requireNonNull(connection)
@@ -125,6 +137,10 @@ final class NativeLink implements ConnectionHandler {
     void close() {
         loggedIn = false;
         retryTimer.cancel();
+        if (prober != null) {
+            prober.stop();
+            prober = null;
+        }
         if (connection != null) {
             connection.close();
             connection = null;
@@ -134,6 +150,10 @@ final class NativeLink implements ConnectionHandler {
     @Override
     public void onOpen(Connection opened) {
         timeoutCount = 0;
+        if (account.protocol().isTrading()) {
+            prober = new LinkProber(server.getLoop(), opened, () -> {});
+            prober.start();
+        }
         if (server.getDirectory().getGatewayCount() > 1) {
             watchdog.watch(opened, server.getLoop().getNowNs() - connectNs);
         }
@@ -162,6 +182,10 @@ final class NativeLink implements ConnectionHandler {
                 replayEndsByPartition[stream.partition()] = stream.lastReportSequence();
                 advanceReplay(stream.partition(), stream.nextReportSequence() - 1);
             }
+            case LinkProbeReplyDecoder.TEMPLATE_ID -> {
+                LinkProbeReplyDecoder reply = frame.decode(new LinkProbeReplyDecoder());
+                requireNonNull(prober).onReply(reply.timeNs(), reply.maxQueuedNs(), source.getArrivalNs());
+            }
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
             case LoginRejectedDecoder.TEMPLATE_ID ->
                 usedLoginNumber = frame.decode(new LoginRejectedDecoder()).loginNumber();
@@ -189,6 +213,15 @@ final class NativeLink implements ConnectionHandler {
         gatewayIndex++;
         retryTimer.schedule(retryDelayNs);
         retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+    }
+
+    /** An order's wait is counted here until the start of its batch, and by the order gateway from then on. */
+    private void startBatchIfDue() {
+        long nowNs = server.getLoop().getNowNs();
+        if (prober != null && !prober.isStarting() && nowNs - batchStartNs > BATCH_DURATION_NS) {
+            batchStartNs = nowNs;
+            requireNonNull(connection).append(timeEncoder).expectedArrivalNs(prober.computeArrivalNs(nowNs));
+        }
     }
 
     private boolean awaitsCancelAnswer() {

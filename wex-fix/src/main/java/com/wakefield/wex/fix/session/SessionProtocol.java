@@ -79,7 +79,7 @@ final class SessionProtocol {
         if (loggingOut) {
             return;
         }
-        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 0, Long.MAX_VALUE);
+        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 0, Headers.MAX_SEQ_NUM);
         try {
             sequenceMessage(fields, msgSeqNum);
         } catch (InvalidFieldException e) {
@@ -185,7 +185,7 @@ final class SessionProtocol {
             }
             case FIX44MsgTypes.SequenceReset -> {
                 session.setNextInboundSeqNum(
-                        fields.getInteger(FIX44Tags.NewSeqNo, session.getNextInboundSeqNum(), Long.MAX_VALUE));
+                        fields.getInteger(FIX44Tags.NewSeqNo, session.getNextInboundSeqNum(), Headers.MAX_SEQ_NUM));
                 session.send(null);
             }
             case FIX44MsgTypes.Logon -> onRepeatedLogon(Logon.parse(fields, refusedTag));

@@ -11,25 +11,34 @@ import com.wakefield.wex.transport.Timer;
 import java.nio.ByteBuffer;
 
 /**
- * Copies bytes between a member and the primary, until either closes. The member's bytes go in {@linkplain ProxyFraming
- * frames} that state how long they have waited.
+ * Copies bytes between a member and the primary, until either closes. A {@link ProxyLink} tells the primary their age.
  */
 public final class SocketProxy {
-    private static final int INPUT_CAPACITY = 16 * 1024;
     private static final int MAX_PENDING_BYTES = 64 * 1024;
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(5);
 
     private final EventLoop loop;
     private final FixTransport member;
-    private final ByteConnection primary;
+    private final FixTransport primary;
+    private final ProxyLink link;
     private final Timer readTimer;
+
+    /** One read can have many frames, which share one write to the member. */
+    private final Timer flushTimer;
 
     public SocketProxy(EventLoop loop, Socket socket, ArrivalEstimator arrivalEstimator, Endpoint primaryEndpoint) {
         this.loop = loop;
         this.member = new FixTransport(loop, socket, arrivalEstimator, null, new MemberHandler());
-        this.primary =
-                new ByteConnection(loop.getNetwork().connect(primaryEndpoint), new PrimaryHandler(), INPUT_CAPACITY);
+        this.primary = new FixTransport(
+                loop,
+                loop.getNetwork().connect(primaryEndpoint),
+                new ArrivalEstimator(loop),
+                null,
+                new PrimaryHandler());
+        this.link = primary.openProxyLink();
         this.readTimer = loop.createTimer(this::updateReading);
+        this.flushTimer = loop.createTimer(this::flushMember);
+        link.startProbes();
     }
 
     public boolean isClosed() {
@@ -38,8 +47,15 @@ public final class SocketProxy {
 
     public void close() {
         readTimer.cancel();
+        link.stopProbes();
+        member.flush();
         member.close();
         primary.close();
+    }
+
+    private void flushMember() {
+        member.flush();
+        updateReading();
     }
 
     private void updateReading() {
@@ -47,7 +63,7 @@ public final class SocketProxy {
         boolean isPrimaryFull = primary.getPendingBytes() > MAX_PENDING_BYTES;
         member.setReadEnabled(!isPrimaryFull);
         primary.setReadEnabled(!isMemberFull);
-        if (isMemberFull || isPrimaryFull) {
+        if ((isMemberFull || isPrimaryFull) && !isClosed()) {
             readTimer.schedule(READ_PAUSE_NS);
         }
     }
@@ -55,13 +71,9 @@ public final class SocketProxy {
     private final class MemberHandler implements ByteConnection.Handler {
         @Override
         public void onInput(ByteBuffer input) {
-            if (input.hasRemaining()) {
-                long queuedNs = loop.getNowNs() - member.getArrivalNs();
-                primary.appendBytes(ProxyFraming.encodeHeader(input.remaining(), queuedNs));
-                primary.appendBytes(input);
-                primary.flush();
-                updateReading();
-            }
+            link.appendData(input, loop.getNowNs() - member.getArrivalNs());
+            primary.flush();
+            updateReading();
         }
 
         @Override
@@ -74,8 +86,9 @@ public final class SocketProxy {
         @Override
         public void onInput(ByteBuffer input) {
             member.append(input);
-            member.flush();
-            updateReading();
+            if (!flushTimer.isScheduled()) {
+                flushTimer.schedule(0);
+            }
         }
 
         @Override

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ final class TlsLayer {
     private final EventLoop loop;
     private final Worker worker;
     private final ByteConnection connection;
+    private final Consumer<ByteBuffer> output;
     private final ByteConnection.Handler handler;
     private final EmbeddedChannel channel;
     private final ByteBuffer decryptedInput;
@@ -30,11 +32,21 @@ final class TlsLayer {
     private boolean hasDecrypted;
     private volatile boolean closed;
 
-    /** {@code handler} gets the decrypted input, up to {@code inputCapacity} bytes at a time. */
-    TlsLayer(EventLoop loop, FixTls tls, ByteConnection connection, ByteConnection.Handler handler, int inputCapacity) {
+    /**
+     * {@code output} appends to {@code connection}. {@code handler} gets the decrypted input, up to
+     * {@code inputCapacity} bytes at a time.
+     */
+    TlsLayer(
+            EventLoop loop,
+            FixTls tls,
+            ByteConnection connection,
+            Consumer<ByteBuffer> output,
+            ByteConnection.Handler handler,
+            int inputCapacity) {
         this.loop = loop;
         this.worker = tls.worker();
         this.connection = connection;
+        this.output = output;
         this.handler = handler;
         this.decryptedInput = ByteBuffer.allocate(inputCapacity);
         SSLEngine engine = tls.context().createSSLEngine();
@@ -92,7 +104,7 @@ final class TlsLayer {
 
     private void moveRecords() {
         for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
-            connection.appendBytes(bytes.nioBuffer());
+            output.accept(bytes.nioBuffer());
             bytes.release();
         }
     }

@@ -103,6 +103,11 @@ final class ReportParser {
                     .matchId(getOptionalNumber(fields, FIX44Tags.SecondaryExecID))
                     .liquidity(Liquidity.get((short) getOptionalNumber(fields, FIX44Tags.LastLiquidityInd)));
         } else {
+            if (report.reportType() == ReportType.REPLACED
+                    && report.leavesQuantity() == 0
+                    && fields.getDecimal(FIX44Tags.OrderQty, 0) != fields.getDecimal(FIX44Tags.CumQty, 0)) {
+                throw InvalidFieldException.forValue(FIX44Tags.OrderQty, "CumQty in a replace that closes its order");
+            }
             int filledQuantity =
                     report.reportType() == ReportType.CANCELED ? fields.getDecimal(FIX44Tags.CumQty, 0) : 0;
             encoder.quantity(fields.getDecimal(FIX44Tags.OrderQty, 0) - filledQuantity)

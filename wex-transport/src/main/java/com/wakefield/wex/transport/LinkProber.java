@@ -1,18 +1,13 @@
-package com.wakefield.wex.gateway;
+package com.wakefield.wex.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.LinkProbeEncoder;
-import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
-import com.wakefield.wex.transport.Connection;
-import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
-import com.wakefield.wex.transport.RoundTripEstimator;
-import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 
-/** Probes one link for whether the replica responds, for the round trip, and for the offset of the replica's clock. */
-final class LinkProber {
+/** Probes one link for whether the peer responds, for the round trip, and for the offset of the peer's clock. */
+public final class LinkProber {
     private static final long IDLE_INTERVAL_NS = MILLISECONDS.toNanos(200);
     private static final long ACTIVE_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
@@ -32,12 +27,11 @@ final class LinkProber {
     private static final int CLOCK_DRIFT_DIVISOR = 5_000;
 
     private final EventLoop loop;
-    private final Connection connection;
+    private final Link link;
     private final Runnable onChange;
     private final Timer probeTimer;
     private final Timer timeoutTimer;
     private final RoundTripEstimator estimator = new RoundTripEstimator();
-    private final LinkProbeEncoder encoder = new LinkProbeEncoder();
     private boolean running;
     private boolean awaitingReply;
     private boolean probeRequested;
@@ -49,34 +43,68 @@ final class LinkProber {
     /** A lower bound, which a delay of a reply can only make more cautious. */
     private long clockOffsetNs;
 
+    /** Carries the probes. */
+    public interface Link {
+        /** Returns whether the probe has to wait behind earlier output. */
+        boolean sendProbe();
+
+        long getLastInputNs();
+    }
+
+    private record ConnectionLink(Connection connection, LinkProbeEncoder encoder) implements Link {
+        @Override
+        public boolean sendProbe() {
+            connection.append(encoder);
+            connection.flushUnlessPaced();
+            return connection.isWriteBlocked();
+        }
+
+        @Override
+        public long getLastInputNs() {
+            return connection.getLastFrameNs();
+        }
+    }
+
+    public LinkProber(EventLoop loop, Connection connection, Runnable onChange) {
+        this(loop, new ConnectionLink(connection, new LinkProbeEncoder()), onChange);
+    }
+
     /** {@code onChange} runs when {@link #isResponsive} changes. */
-    LinkProber(EventLoop loop, Connection connection, Runnable onChange) {
+    public LinkProber(EventLoop loop, Link link, Runnable onChange) {
         this.loop = loop;
-        this.connection = connection;
+        this.link = link;
         this.onChange = onChange;
         this.probeTimer = loop.createTimer(this::sendProbe);
         this.timeoutTimer = loop.createTimer(this::checkTimeout);
     }
 
-    RoundTripEstimator getEstimator() {
+    /** Answers the probe that {@code connection} has just received. */
+    public static void answerProbe(EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder) {
+        connection.append(encoder).timeNs(loop.getNowNs()).maxQueuedNs(loop.getNowNs() - connection.getArrivalNs());
+        connection.flushUnlessPaced();
+    }
+
+    public boolean isAwaitingReply() {
+        return awaitingReply;
+    }
+
+    public RoundTripEstimator getEstimator() {
         return estimator;
     }
 
     /** Returns whether a probe has been answered, and no later one is overdue. */
-    boolean isResponsive() {
+    public boolean isResponsive() {
         return responsive;
     }
 
-    /**
-     * Returns the time on the replica's clock by which a message sent at {@code sendNs} arrives if it does not queue.
-     */
-    long computeArrivalNs(long sendNs) {
+    /** Returns the time on the peer's clock by which a message sent at {@code sendNs} arrives if it does not queue. */
+    public long computeArrivalNs(long sendNs) {
         // The offset lacks the delay of the way back, which the round trip includes.
         return sendNs + clockOffsetNs + (isStarting() ? 0 : estimator.getPathDelayNs());
     }
 
     /** Sends a probe soon, which shows whether all that was sent before it has arrived. */
-    void requestProbe() {
+    public void requestProbe() {
         if (running && !probeRequested) {
             probeRequested = true;
             if (!awaitingReply) {
@@ -86,7 +114,7 @@ final class LinkProber {
     }
 
     /** Call this once the connection is open. */
-    void start() {
+    public void start() {
         running = true;
         sendProbe();
     }
@@ -95,23 +123,22 @@ final class LinkProber {
         awaitingReply = true;
         probeRequested = false;
         sentNs = loop.refreshTime();
-        connection.append(encoder);
-        connection.flushUnlessPaced();
-        sentBehindBacklog = connection.isWriteBlocked();
         timeoutTimer.schedule(getTimeoutNs());
+        sentBehindBacklog = link.sendProbe();
     }
 
-    void onReply(LinkProbeReplyDecoder reply) {
+    /** The probe waited up to {@code peerQueuedNs} at the peer, and its reply here since {@code arrivalNs}. */
+    public void onReply(long peerTimeNs, long peerQueuedNs, long arrivalNs) {
         if (!awaitingReply) {
             throw new ProtocolException("LinkProbeReply without a probe");
         }
         long nowNs = loop.refreshTime();
-        long offsetNs = reply.replicaTimeNs() - nowNs;
+        long offsetNs = peerTimeNs - nowNs;
         clockOffsetNs = estimator.getSampleCount() == 0
                 ? offsetNs
                 : Math.max(offsetNs, clockOffsetNs - (nowNs - replyNs) / CLOCK_DRIFT_DIVISOR);
         replyNs = nowNs;
-        long maxQueuedNs = reply.maxQueuedNs() + nowNs - (sentBehindBacklog ? sentNs : connection.getArrivalNs());
+        long maxQueuedNs = peerQueuedNs + nowNs - (sentBehindBacklog ? sentNs : arrivalNs);
         estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);
         awaitingReply = false;
         timeoutTimer.cancel();
@@ -124,14 +151,15 @@ final class LinkProber {
         setResponsive(true);
     }
 
-    void stop() {
+    public void stop() {
         running = false;
         responsive = false;
         probeTimer.cancel();
         timeoutTimer.cancel();
     }
 
-    private boolean isStarting() {
+    /** Returns whether too few probes have been answered to know the path delay. */
+    public boolean isStarting() {
         return estimator.getSampleCount() < MIN_SAMPLE_COUNT;
     }
 
@@ -146,7 +174,7 @@ final class LinkProber {
 
     private void checkTimeout() {
         long remainingNs =
-                Math.min(connection.getLastFrameNs(), sentNs + MAX_EXTENSION_NS) + getTimeoutNs() - loop.getNowNs();
+                Math.min(link.getLastInputNs(), sentNs + MAX_EXTENSION_NS) + getTimeoutNs() - loop.getNowNs();
         if (remainingNs > 0) {
             timeoutTimer.schedule(remainingNs);
         } else {

@@ -1,0 +1,162 @@
+package com.wakefield.wex.fix.session;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.transport.ArrivalEstimator;
+import com.wakefield.wex.transport.ByteConnection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * One end of the connection between a {@link SocketProxy} and the primary. It carries a member's bytes, outside of TLS,
+ * in frames that give their age. A frame has this big-endian header:
+ *
+ * <pre>
+ * uint8   version, which starts neither a FIX message nor a TLS record
+ * uint8   type: data, probe or probe reply
+ * uint16  payload length
+ * uint16  queuedUs: how long the data, or the probe that is answered, has waited at the sender
+ * int64   timeNs, on the primary's monotonic clock: when the data should arrive, or when the reply was sent
+ * </pre>
+ *
+ * Frames need no authentication, because a sender can only add to the wait of its own orders.
+ */
+final class ProxyLink implements LinkProber.Link {
+    private static final byte VERSION_1 = (byte) 0xF1;
+    private static final byte DATA = 0;
+    private static final byte PROBE = 1;
+    private static final byte PROBE_REPLY = 2;
+    private static final int HEADER_LENGTH = 14;
+    private static final int MAX_PAYLOAD_LENGTH = Character.MAX_VALUE;
+    private static final long NO_TIME = Long.MAX_VALUE;
+
+    /** Any stated time is limited to this age, so that differences cannot overflow. */
+    private static final long MAX_DELAY_NS = SECONDS.toNanos(1);
+
+    /** Only a peer that sends probes without reading the replies exceeds this. */
+    private static final int MAX_PENDING_BYTES = 4 << 20;
+
+    private final EventLoop loop;
+    private final ByteConnection connection;
+    private final ArrivalEstimator arrivalEstimator;
+    private final Consumer<ByteBuffer> handler;
+    private final LinkProber prober;
+    private final ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
+    private final ByteBuffer payload;
+    private int remainingLength;
+    private long queuedNs;
+    private long expectedArrivalNs = NO_TIME;
+    private long lastInputNs;
+
+    /** {@code handler} gets the payloads of {@code connection}, up to {@code inputCapacity} bytes at a time. */
+    ProxyLink(
+            EventLoop loop,
+            ByteConnection connection,
+            ArrivalEstimator arrivalEstimator,
+            Consumer<ByteBuffer> handler,
+            int inputCapacity) {
+        this.loop = loop;
+        this.connection = connection;
+        this.arrivalEstimator = arrivalEstimator;
+        this.handler = handler;
+        this.prober = new LinkProber(loop, this, () -> {});
+        this.payload = ByteBuffer.allocate(inputCapacity);
+    }
+
+    static boolean isFrameStart(byte firstByte) {
+        return firstByte == VERSION_1;
+    }
+
+    /** Call this at the proxy's end, which needs the primary's clock. */
+    void startProbes() {
+        prober.start();
+    }
+
+    void stopProbes() {
+        prober.stop();
+    }
+
+    /** Appends {@code bytes}, which have waited in this node for {@code waitNs}. */
+    void appendData(ByteBuffer bytes, long waitNs) {
+        long timeNs = prober.isStarting() ? NO_TIME : prober.computeArrivalNs(loop.getNowNs());
+        int limit = bytes.limit();
+        while (bytes.position() < limit) {
+            int end = Math.min(limit, bytes.position() + MAX_PAYLOAD_LENGTH);
+            appendHeader(DATA, end - bytes.position(), waitNs, timeNs);
+            connection.appendBytes(bytes.limit(end));
+            bytes.limit(limit).position(end);
+        }
+    }
+
+    /** Returns since when the latest payload has waited: in proxies, on the link beyond its path delay, and here. */
+    long getArrivalNs() {
+        return Math.min(arrivalEstimator.getArrivalNs(), expectedArrivalNs) - queuedNs;
+    }
+
+    /** Consumes {@code input} apart from an incomplete header. An invalid header closes the connection. */
+    void decodeInput(ByteBuffer input) {
+        lastInputNs = loop.getNowNs();
+        while (!connection.isClosed() && input.remaining() >= (remainingLength > 0 ? 1 : HEADER_LENGTH)) {
+            if (remainingLength > 0) {
+                deliverPayload(input);
+            } else if (!isFrameStart(input.get()) || !tryDecodeHeader(input)) {
+                connection.close();
+            }
+        }
+    }
+
+    @Override
+    public boolean sendProbe() {
+        appendHeader(PROBE, 0, 0, 0);
+        connection.flush();
+        // The first probe waits for the TCP handshake, which is no backlog.
+        return connection.getPendingBytes() > 0 && prober.getEstimator().getSampleCount() > 0;
+    }
+
+    @Override
+    public long getLastInputNs() {
+        return lastInputNs;
+    }
+
+    private boolean tryDecodeHeader(ByteBuffer input) {
+        byte type = input.get();
+        int length = input.getChar();
+        long waitNs = MICROSECONDS.toNanos(input.getChar());
+        long timeNs = input.getLong();
+        if (type == DATA) {
+            remainingLength = length;
+            queuedNs = waitNs;
+            expectedArrivalNs = Math.max(timeNs, loop.getNowNs() - MAX_DELAY_NS);
+        } else if (type == PROBE && connection.getPendingBytes() < MAX_PENDING_BYTES) {
+            appendHeader(PROBE_REPLY, 0, loop.getNowNs() - arrivalEstimator.getArrivalNs(), loop.getNowNs());
+            connection.flush();
+        } else if (type == PROBE_REPLY && prober.isAwaitingReply()) {
+            prober.onReply(timeNs, waitNs, arrivalEstimator.getArrivalNs());
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void deliverPayload(ByteBuffer input) {
+        int length = Math.min(remainingLength, Math.min(input.remaining(), payload.remaining()));
+        input.get(payload.array(), payload.position(), length);
+        remainingLength -= length;
+        handler.accept(payload.position(payload.position() + length).flip());
+        payload.compact();
+    }
+
+    private void appendHeader(byte type, int payloadLength, long waitNs, long timeNs) {
+        connection.appendBytes(header.clear()
+                .put(VERSION_1)
+                .put(type)
+                .putChar((char) payloadLength)
+                .putChar((char) Requests.toQueuedUs(waitNs))
+                .putLong(timeNs)
+                .flip());
+    }
+}
