@@ -210,6 +210,30 @@ class FailoverTest {
         member.expectMessage("35=A");
     }
 
+    /** Order IDs start from the time, so the restarted shard gives the mass cancel an ID below the partition's mark. */
+    @Test
+    void shouldMassCancelAfterAllThreeNodesRestartWithEmptyDisksAndAnEarlierClock() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        for (NodeConfig node : exchange.getConfig().getFixGateways(0)) {
+            exchange.getProcess(node).crash();
+            exchange.getDisk(node).wipe();
+            exchange.getProcess(node).getHost().adjustWallClock(-30_000_000_000L);
+        }
+        exchange.getConfig().getFixGateways(0).forEach(exchange::startNode);
+        exchange.waitUntilReady();
+        member.reconnect();
+        member.nextSeqNum = 1;
+        member.sendLogon("141=Y");
+        member.expectMessage("35=A|34=1");
+        member.expectMessage("150=0|37=1000");
+
+        member.send("35=q|11=B|530=7");
+
+        member.expectMessage("150=4|37=1000");
+        member.expectMessage("35=r|533=1");
+    }
+
     @Test
     void shouldReplayTheDayAndTradeAfterAllThreeNodesRestartWithEmptyDisks() {
         TestInitiator member = exchange.logOn("fix-1");

@@ -143,6 +143,17 @@ class ClientLibraryTest {
     }
 
     @Test
+    void shouldAcceptAnOrderThatFollowsACancelWhileBothAwaitTheLogin() {
+        TestMember member = exchange.connect(createOptions(1, ReplayStart.START_OF_DAY, List.of()));
+        member.getSession().cancel(1, ACME);
+        member.enter(2, ACME, Side.BUY, 10);
+
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).containsExactly(NOT_OPEN, ACCEPTED);
+    }
+
+    @Test
     void shouldMassCancelInAPartitionWhoseMarkIsUnknown() {
         TestMember first = exchange.logIn(1);
         first.enter(500, ACME, Side.BUY, 10);
@@ -171,6 +182,27 @@ class ClientLibraryTest {
         exchange.waitForAnswers(member);
 
         assertThat(member.getReportTypes()).filteredOn(CANCELED::equals).hasSize(2);
+    }
+
+    @Test
+    void shouldNotCancelLaterOrdersWhenTheLibraryResendsAMassCancel() {
+        TestMember member = exchange.logIn(1);
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getGateway(0).host(), "member")
+                .setBlocked(true);
+        member.getSession().massCancel(ACME);
+        member.enter(2, ACME, Side.BUY, 10);
+
+        exchange.waitForAnswers(member);
+        member.getSession().cancel(2, ACME);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes())
+                .filteredOn(MASS_CANCELED::equals)
+                .as("the answers to both copies")
+                .hasSize(2);
+        assertThat(member.getReportTypes()).endsWith(CANCELED).doesNotContain(NOT_OPEN);
     }
 
     @Test

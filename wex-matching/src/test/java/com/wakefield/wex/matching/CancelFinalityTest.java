@@ -64,6 +64,13 @@ class CancelFinalityTest extends EngineFixture {
     }
 
     @Test
+    void shouldUseUpTheIdsUpToThatOfAMassCancel() {
+        assertThat(massCancel(5, 0)).containsExactly("MASS_CANCELED #5 count=0");
+
+        assertThat(enterBuy(4, 100, "10.00")).containsExactly("DUPLICATE #4");
+    }
+
+    @Test
     void shouldMassCancelTheOrdersOfEarlierLoginsWhateverTheMark() {
         enterBuy(Long.MAX_VALUE, 100, "10.00");
         inputs.logIn(BUYER, 2);
@@ -156,6 +163,16 @@ class CancelFinalityTest extends EngineFixture {
 
         assertThat(replaceBuy(257, 301, 100, "11.00"))
                 .containsExactly("CANCELED #257 100@10.00 leaves=0 MASS_CANCEL", "NOT_OPEN #301");
+    }
+
+    @Test
+    void shouldNotTradeWithOrdersThatAKillSwitchHasYetToRemove() {
+        sendInput(ControlInputs.encodeSessionRules(BUYER, new SessionRules(1, 0, 0, SelfTradePrevention.NONE)));
+        restBuys(STEP_SIZE + 1);
+        sendInput(ControlInputs.encodeKillSwitch(1, true));
+
+        assertThat(enterSell(1, 100, "10.00"))
+                .containsExactly("CANCELED #257 100@10.00 leaves=0 KILL_SWITCH", "ACCEPTED #1 100@10.00 leaves=100");
     }
 
     @Test

@@ -13,6 +13,8 @@ import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -71,6 +73,18 @@ class ReplicaNodeTest {
         getDisk(backup).flipBit("output-0000000000000000.log.zst", 100, 0);
 
         assertThat(replayReports(backup, 6000)).isEqualTo(liveReports);
+    }
+
+    /** The status tells a gateway that its login is superseded, so that it delivers no answers of the successor. */
+    @Test
+    void shouldSendTheSessionsStatusBeforeAReplay() {
+        enterOrders(1);
+
+        TestLink link = connectLink(findReplica(Node.Role.BACKUP));
+        waitUntil(() -> !link.getReports().isEmpty());
+
+        assertThat(link.getFrameTypes())
+                .containsSubsequence(SessionStatusDecoder.TEMPLATE_ID, ReportDecoder.TEMPLATE_ID);
     }
 
     @Test

@@ -25,6 +25,7 @@ final class TestLink implements ConnectionHandler {
     private static final int SESSION = 1;
 
     private final List<String> reports = new ArrayList<>();
+    private final List<Integer> frameTypes = new ArrayList<>();
     private Connection connection;
     private long epoch;
     private String closeMessage;
@@ -36,6 +37,10 @@ final class TestLink implements ConnectionHandler {
     /** Returns the session's consecutive reports from the first, in hexadecimal. */
     List<String> getReports() {
         return reports;
+    }
+
+    List<Integer> getFrameTypes() {
+        return frameTypes;
     }
 
     String getCloseMessage() {
@@ -85,6 +90,7 @@ final class TestLink implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection source, Frame frame) {
+        frameTypes.add(frame.getType());
         if (frame.getType() == ReplicaStatusDecoder.TEMPLATE_ID) {
             connection = source;
             epoch = frame.decode(new ReplicaStatusDecoder()).epoch();

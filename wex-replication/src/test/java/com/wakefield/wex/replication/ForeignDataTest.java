@@ -89,6 +89,7 @@ class ForeignDataTest {
     @Test
     void shouldNotBeginTheDayAgainOnThreeEmptyDisks() {
         replicaSet.saveInputs(1);
+        replicas.forEach(replica -> replica.getRecordDisk().loseUnsyncedWrites(1));
         replicas.forEach(TestReplica::losePower);
         List<SimulatedDisk.Image> images = replicaSet.createImages();
         replicas.forEach(replica -> replica.getDisk().wipe());

@@ -69,7 +69,7 @@ class SlowDiskTest {
         primary.getDisk().setLatencyNs(STALL_NS);
         long startNs = simulation.getNowNs();
 
-        while (primary.isPrimary()) {
+        while (primary.isPrimary() && simulation.getNowNs() - startNs < MILLISECONDS.toNanos(200)) {
             replicaSet.appendInput(primary.getReplica());
             simulation.runFor(Duration.ofNanos(100_000));
         }

@@ -35,6 +35,22 @@ class ReplicationScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldNeverRemoveASavedEntryWhileARestartedBackupRecovers() {
+        ClusterNode backup = backups.get(0);
+        backups.get(1).crash();
+        assertOrdersAreAccepted(1);
+        int savedEntryCount = readChecksums(backup).size();
+        backup.crash();
+
+        backups.forEach(ClusterNode::start);
+        simulation.runUntil(
+                () -> backup.isReady() || readChecksums(backup).size() < savedEntryCount,
+                SimulatedExchange.RECOVERY_TIMEOUT);
+
+        assertThat(readChecksums(backup)).hasSizeGreaterThanOrEqualTo(savedEntryCount);
+    }
+
+    @Test
     void shouldReplaceTheDifferentTailOfAFormerPrimary() {
         blockLinks(List.of(primary), backups);
         RequestDecoder order = enterOrder(trader, Side.BUY);
@@ -87,6 +103,32 @@ class ReplicationScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldNotCountAnAcknowledgementFromAnEarlierEpochOfTheSamePrimary() {
+        ClusterNode secondCandidate = backups.get(0);
+        ClusterNode voter = backups.get(1);
+        writeUnsavedBatches();
+        electWithoutReplicating(secondCandidate, primary);
+        electWithoutReplicating(primary, secondCandidate);
+        int entryCount = readChecksums(voter).size();
+        simulation.runUntil(() -> readChecksums(voter).size() > entryCount, SimulatedExchange.RECOVERY_TIMEOUT);
+        blockLinks(List.of(primary), backups);
+        simulation.runFor(ROUND_TRIP);
+        int acknowledgedEntryCount = readChecksums(voter).size();
+
+        // The acknowledged batch is not saved, so the next primary removes it.
+        electWithoutReplicating(secondCandidate, primary);
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(readChecksums(primary)).hasSizeLessThan(acknowledgedEntryCount - 1);
+        long savedPosition = cluster.getMonitor(0).getSavedPosition();
+        electWithoutReplicating(primary, secondCandidate);
+        blockLinks(List.of(primary), backups);
+        simulation.runFor(ROUND_TRIP);
+
+        assertThat(cluster.getMonitor(0).getSavedPosition()).isEqualTo(savedPosition);
+    }
+
+    @Test
     void shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced() {
         // Unsaved entries start no compression or snapshot, each of which would sync the directory too.
         writeUnsavedBatches();
@@ -135,6 +177,52 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofSeconds(1));
         exchange.waitUntilRecovered();
         assertOrderIsOpen(order);
+    }
+
+    @Test
+    void shouldNotVoteForAJournalThatLacksAnUnsyncedSavedEntry() {
+        ClusterNode voter = backups.get(1);
+        voter.getDisk().setSyncLatencyNs(Duration.ofSeconds(2).toNanos());
+        blockLinks(List.of(primary), List.of(backups.get(0)));
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED);
+
+        // The pause lets the other backup's request arrive before the voter becomes a candidate itself.
+        simulation.runFor(Duration.ofMillis(100));
+        primary.getHost().losePower();
+        simulation.runFor(ROUND_TRIP);
+        voter.getProcess().pause();
+        simulation.runFor(Duration.ofMillis(100));
+        voter.getProcess().resume();
+        simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(getReplicas(Node.Role.PRIMARY)).containsExactly(voter);
+        voter.getDisk().setSyncLatencyNs(0);
+    }
+
+    @Test
+    void shouldIgnoreALateHandoverAfterVotingForAnotherReplica() {
+        ClusterNode candidate = backups.get(0);
+        ClusterNode successor = backups.get(1);
+        simulation.runFor(Duration.ofSeconds(1));
+        int entryCount = readChecksums(primary).size();
+        blockLinks(List.of(candidate), List.of(primary));
+        cluster.getLink(successor, primary).setLatencyNs(2 * ROUND_TRIP.toNanos());
+        primary.runOnNode(Node::startHandover);
+        simulation.runFor(ROUND_TRIP);
+        assertThat(readChecksums(successor)).hasSize(entryCount + 1);
+
+        blockLinks(List.of(primary), backups);
+        simulation.runUntil(() -> primary.hasRole(Node.Role.BACKUP), ROUND_TRIP.multipliedBy(4));
+        // Of two equal journals the lower index wins, if that replica is a candidate already.
+        successor.getProcess().pause();
+        simulation.runFor(Duration.ofMillis(100));
+        successor.getProcess().resume();
+        simulation.runUntil(() -> candidate.hasRole(Node.Role.PRIMARY), Duration.ofSeconds(1));
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(getReplicas(Node.Role.PRIMARY)).containsExactly(candidate);
     }
 
     @Test
@@ -240,6 +328,19 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofMillis(7));
 
         assertThat(getReportTypes(trader, order)).containsExactly(BUSY);
+    }
+
+    @Test
+    void shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall() {
+        blockLinks(List.of(primary), gateways);
+        backups.forEach(ClusterNode::crash);
+        simulation.runFor(Duration.ofMillis(1));
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+
+        simulation.getNetwork().heal();
+        exchange.waitUntilRecovered();
+
+        assertOrderHasExpired(order);
     }
 
     @Test
