@@ -108,7 +108,7 @@ This covers the changes to existing tests and checks between 819c5ca and d4a8d91
 | Without journals, a self-trade or collar cancel leaves its symbol unchecked | Weaker. Tightened |
 | `StreamHasher` takes the sequence from the report instead of counting | As strict: `ReceivedStream` reports gaps and repeats first, and the hash covers the sequence |
 | Two planted bugs must be caught by named scenarios instead of seeds | As strict: the scenario must also pass without the bug. It is no longer evidence that seeds reach those bugs |
-| `publish-mid-sweep` now rounds the sequence down to an even number | An easier bug: it mislabels about half of all books. `FeedPromisesTest` still covers a book from the middle of an input |
+| `publish-mid-sweep` now rounds the sequence down to an even number | An easier bug: it mislabels about half of all books. It has since been restored; see [simulator.md](simulator.md) |
 | `wex chaos` ignores `FEED_CATCH_UP` only if injected faults have left a whole tier down | Stricter |
 | `FuzzTargetsTest`'s timeout, 120 s to 900 s | As strict for endless loops, but it hid a slow set-up. 120 s again; see [ci.md](ci.md) |
 | The simulator's feed timeout, 12 s to 6 s; `FeedFailoverTest`'s limit, 750 ms to 500 ms | Stricter |

@@ -58,18 +58,53 @@ Survivors of the first 2,000 seeds, and what was done about each:
 | Recovering before catching up | A check that a recovered replica has all that was saved before it started |
 | Never stepping down | A check that an isolated primary steps down |
 | Resending an ID that got `BUSY` | `BUSY` now covers every copy already sent, and a fault reconnects between the answers to two copies |
-| Keeping acknowledgements of an older epoch | Not caught, and removed. An acknowledged position is almost always saved already, so it has next to no effect. |
 
-Three later mutations are also not in `mutations.sh`. Counting older epochs' entries as saved without the new epoch's first entry
-survived 5,000 seeds: both nearly always travel in one batch. A smaller batch length for tests would expose it. The reverts of bugs 5
-and 6 need thousands of seeds each (that of 5 survived 4,000), so scripted tests cover them instead.
+### Bugs that need a named test
 
-Skipping the journal's directory sync failed at seed 48 before segments were compressed, and now survives 2,500 seeds, probably
-because compression syncs the directory too. It was removed from the list. The revert of bug 3 failed at seed 694 on one commit and
-survived 2,500 seeds on a later one; it has a scripted test as well.
+Seven bugs survived thousands of seeds, or failed on one commit and survived on the next. At first they were dropped from the list.
+None is equivalent to the correct code, and each now names a scripted scenario.
 
-Four bugs that the seeds miss now each name a scripted scenario in `mutations.sh`, and all four are caught: counting older epochs'
-entries as saved, skipping the directory sync, never resuming a slow member, and truncating inside an entry. The directory sync took
-four attempts. Two cut the power of a whole set in sync mode just after it entered a new segment, and missed the bug; compression or a
-snapshot probably synced the directory first. The third wrote unsaved segments, which start neither, and still missed: the seed drew a loss
-probability of 6%. The scenario now loses every unsynced write.
+| Mutation | Why seeds miss it | What the scenario does |
+|---|---|---|
+| Counting older epochs' entries as saved | They nearly always travel in one batch with the new epoch's first entry (survived 5,000 seeds) | Writes a tail of several batches, and cuts the link after the first |
+| Keeping acknowledgements of an older epoch | See below | The same, then lets another primary truncate that batch, and elects the first primary again |
+| Skipping the directory sync | Compression and snapshots sync the directory too (survived 2,500) | Writes unsaved segments, which start neither, and loses every unsynced write |
+| Truncating inside an entry (bug 3) | It needs two journals that each have an epoch that the other lacks | Three elections without replication |
+| Never resuming a slow member | Probably because any later report resumes it | Lets the member read again in an idle market |
+| The revert of bug 5 | 2 in 8,000 seeds | Flips a bit in an entry that only the primary has |
+| The revert of bug 6 | 1 in 8,000 seeds | Lets both backups install snapshots without a backfill, then wipes the primary |
+
+The stale acknowledgement was first judged to have "next to no effect", which was wrong. It is harmless if the acknowledged position was
+saved, because every later epoch starts beyond it. But a backup can also acknowledge entries of an older epoch that are then truncated.
+When the same process is elected again, that position lies beyond its new first entry, and it applies entries that only it has.
+
+The directory sync took four attempts. Two cut the power just after a new segment began, when compression or a snapshot had probably synced the directory. In the
+third, the seed drew a loss probability of 6%.
+
+The one-line revert of bug 3 has since become harmless. A backup now removes nothing until the primary has confirmed the remaining
+prefix. A position inside an entry is never confirmed: the backup names it with an epoch below the common one, which ends earlier in the
+primary's journal, so the primary answers with a lower position. The mutation therefore removes that confirmation too, and again stops the
+replica with a damaged entry.
+
+### Mutations that proved less than they seemed to
+
+- `publish-mid-sweep` only rounded sequence numbers down, because one class cannot make the polling publisher read a book during an input.
+  A mutation may now span classes. This one publishes the book from each execution's callback, and one of the first ten seeds reports a book "from the middle of an input".
+- `truncate-to-commit-position` first failed on an assertion about syncs in progress, and then on an unrelated bug onto which it had shifted
+  seed 125. It now has a scenario.
+- A rebuild during a run made tests fail with `NoClassDefFoundError`, which counted as caught. Such errors, timeouts and crashes are now failures of the check.
+
+Planting a bug in each clause of the rules on cancels, waiting and identity found rules that neither the seeds nor the nearest tests covered: covered orders after a kill switch, the
+ID that a mass cancel uses up, a FIX mass cancel below the partition's mark, and the primary's own refusal of orders in a stall. Each has a test now.
+
+### The sample in CI
+
+| Option | Result |
+|---|---|
+| The seed that caught each bug last time | Any change to the random streams invalidates it |
+| The first seeds, for bugs that most seeds catch | Too slow: 81 mutations with up to 150 seeds took over 40 minutes of CPU |
+| Every mutation that names a test (chosen) | 70 mutations took 230 s of CPU, with the compilation of all 125 in one JVM, and C1 only |
+
+A scripted test also draws latencies from a seed. So the sample was run with four other seeds for every test. Two mutations then
+survived in some runs, and one new scenario failed without its mutation: the winner of an election and the loss of an unsynced sector had been
+left to chance. Those three tests now force them.

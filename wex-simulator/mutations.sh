@@ -1,207 +1,380 @@
-# The bugs that check-mutations plants, one at a time: NAME CLASS SEARCH REPLACEMENT [SEARCH REPLACEMENT]...
+# The bugs that check-mutations plants, one at a time. docs/simulator.md explains when to name a test.
+# [test=[PACKAGE.]CLASS[#METHOD]] define_mutation NAME CLASS SEARCH REPLACEMENT [[--in CLASS] SEARCH REPLACEMENT]...
 
 # Saving entries
-check_mutation acknowledge-from-one-copy PrimaryRole \
+define_mutation acknowledge-from-one-copy PrimaryRole \
   'Math.min(storedPosition,' 'Math.max(storedPosition,'
-check_mutation count-one-backup-as-two PrimaryRole \
+define_mutation count-one-backup-as-two PrimaryRole \
   'Math.min(firstPosition, secondPosition)' 'Math.max(firstPosition, secondPosition)'
-check_mutation announce-an-unsynced-copy PrimaryRole \
+define_mutation announce-an-unsynced-copy PrimaryRole \
   'Math.max(storedPosition, state.getSavedPosition())' 'journal.getEndPosition()'
-scenario=StalledDiskScenarioTest#shouldAcknowledgeWithoutAGapWhileThePrimarysWritesBlock \
-  check_mutation wait-for-the-primarys-disk PrimaryRole \
+test=StalledDiskScenarioTest#shouldAcknowledgeWithoutAGapWhileThePrimarysWritesBlock \
+  define_mutation wait-for-the-primarys-disk PrimaryRole \
   'Math.max(backupsPosition,' 'Math.max(0,'
-check_mutation answer-a-recovery-with-the-synced-end ReplicaProtocol \
+define_mutation answer-a-recovery-with-the-synced-end ReplicaProtocol \
   'JournalEnd end = storage.getJournalEnd();' 'JournalEnd end = storage.getSyncer().getSyncedEnd();'
-check_mutation vote-by-the-synced-end Election \
+test=ReplicationScenarioTest#shouldNotVoteForAJournalThatLacksAnUnsyncedSavedEntry \
+  define_mutation vote-by-the-synced-end Election \
   '.compareTo(storage.getJournalEnd())' '.compareTo(storage.getSyncer().getSyncedEnd())'
-check_mutation overwrite-the-unwritten-backlog Journal \
+define_mutation overwrite-the-unwritten-backlog Journal \
   'getWrittenPosition() > maxBacklog' 'getWrittenPosition() < 0'
-check_mutation trust-the-page-cache-after-a-failed-sync Journal \
+test=replication.DiskFaultTest#shouldNotCountEntriesThatAFailedSyncLeftInThePageCache \
+  define_mutation trust-the-page-cache-after-a-failed-sync Journal \
   'rewriteEntries(durablePosition);' ''
-check_mutation vote-before-the-epoch-is-synced Election \
+define_mutation vote-before-the-epoch-is-synced Election \
   'granted && phase == VotePhase.VOTE' 'false'
-check_mutation win-before-the-epoch-is-synced Election \
+define_mutation win-before-the-epoch-is-synced Election \
   'state.runWhenStored(() -> countVotes(round, voter));' 'countVotes(round, voter);'
-scenario=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
-  check_mutation count-older-epochs-as-saved JournalIndex \
+test=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
+  define_mutation count-older-epochs-as-saved JournalIndex \
   'epoch == lastEpoch && position > lastEpochPosition' 'true'
-scenario=ReplicationScenarioTest#shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced \
-  check_mutation skip-the-directory-sync SegmentFiles \
+test=ReplicationScenarioTest#shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced \
+  define_mutation skip-the-directory-sync SegmentFiles \
   'directory.getDisk().syncDirectory();' ''
-check_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
+define_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
   'return syncBeforeAck ? getSyncedPosition()' 'return false ? getSyncedPosition()'
-check_mutation truncate-to-commit-position BackupRole \
-  'primary = candidate;' 'primary = candidate;
+test=ReplicationScenarioTest#shouldNeverRemoveASavedEntryWhileARestartedBackupRecovers \
+  define_mutation truncate-to-commit-position BackupRole \
+  'primary = candidate;' 'if (!storage.getSyncer().isIdle()) { return; }
+   primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
-   if (commitPosition < journal.getEndPosition() && storage.getSyncer().isIdle()) { journal.truncate(commitPosition); storage.getSyncer().onJournalTruncated(); }'
+   if (commitPosition < journal.getEndPosition()) { journal.truncate(commitPosition); storage.getSyncer().onJournalTruncated(); }'
+test=ReplicationScenarioTest#shouldNotCountAnAcknowledgementFromAnEarlierEpochOfTheSamePrimary \
+  define_mutation keep-acknowledgements-of-an-older-epoch PrimaryRole \
+  'Arrays.fill(acknowledgedPositions, 0);' ''
+test=replication.SlowDiskTest#shouldStepDownWithoutAWriteWhenTheBacklogIsFull \
+  define_mutation stay-primary-with-a-full-backlog PrimaryRole \
+  'stepDown("the disk is too slow");' ''
+define_mutation count-an-unwritten-copy JournalSyncer \
+  ': journal.getWrittenPosition();' ': journal.getEndPosition();' \
+  --in Journal \
+  'openPayloadLength = 0;
+        writeIfUnsynced();' 'openPayloadLength = 0;'
 
 # Elections and recovery
-check_mutation vote-while-recovering Election \
+define_mutation vote-while-recovering Election \
   '|| !state.isRecovering())' '|| true)'
-check_mutation vote-for-a-shorter-journal Election \
+define_mutation vote-for-a-shorter-journal Election \
   '&& compareJournals(request) >= 0' ''
-check_mutation vote-twice-in-an-epoch Election \
+define_mutation vote-twice-in-an-epoch Election \
   'request.epoch() > state.getEpoch()' 'request.epoch() >= state.getEpoch()'
-check_mutation take-over-after-voting Election \
+test=ReplicationScenarioTest#shouldIgnoreALateHandoverAfterVotingForAnotherReplica \
+  define_mutation take-over-after-voting Election \
   'vote.epoch() > state.getEpoch()' 'true'
-check_mutation compare-journals-by-position-only JournalEnd \
+define_mutation compare-journals-by-position-only JournalEnd \
   'lastEpoch == other.lastEpoch' 'true'
-check_mutation trust-the-disk-at-start ReplicaState \
+define_mutation trust-the-disk-at-start ReplicaState \
   'role = ReplicaRole.RECOVERING;' 'role = ReplicaRole.BACKUP;'
-check_mutation recover-before-catching-up BackupRole \
+define_mutation recover-before-catching-up BackupRole \
   'recoveryPosition = candidate' 'recoveryPosition = 0 * candidate'
-check_mutation recover-from-one-answer BackupRole \
+define_mutation recover-from-one-answer BackupRole \
   '!isEpochConfirmed()' 'false'
-check_mutation never-step-down PrimaryRole \
+define_mutation never-step-down PrimaryRole \
   'stepDown("no backup is reachable");' ''
+define_mutation win-a-cold-election-with-two-votes Election \
+  'round.cold ? 2 : 1' '1' \
+  '!peerSet.getPeers().stream().allMatch(Peer::hasAnswered)' 'false' \
+  'peerSet.getPeers().stream().map(Peer::getStatus)' \
+  'peerSet.getPeers().stream().filter(Peer::hasAnswered).map(Peer::getStatus)'
 
 # Storage
-check_mutation ignore-record-checksums RecordBuffer \
+define_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
-check_mutation never-backfill-history LogRepairer \
+define_mutation never-backfill-history LogRepairer \
   'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
 
 # Trading days
-check_mutation start-each-day-cold Replica \
+define_mutation start-each-day-cold Replica \
   'conditions.startsRecovered(options)' 'false'
-scenario=replication.NextDayTest#shouldNotOpenADayWithAReplicaThatWasRecovering \
-  check_mutation enter-a-day-recovered-after-recovering Replica \
+test=replication.NextDayTest#shouldNotOpenADayWithAReplicaThatWasRecovering \
+  define_mutation enter-a-day-recovered-after-recovering Replica \
   'state.isRecovering() ? Optional.empty()' 'false ? Optional.empty()'
-scenario=replication.NextDayTest#shouldNotStayRecoveredWhenItStartsTheSameDayAgain \
-  check_mutation stay-recovered-on-the-same-day StartConditions \
+test=replication.NextDayTest#shouldNotStayRecoveredWhenItStartsTheSameDayAgain \
+  define_mutation stay-recovered-on-the-same-day StartConditions \
   'previous.day().precedes(options.day())' 'true'
-scenario=replication.NextDayTest#shouldNotStayRecoveredAsAnotherGeneration \
-  check_mutation stay-recovered-as-another-generation StartConditions \
+test=replication.NextDayTest#shouldNotStayRecoveredAsAnotherGeneration \
+  define_mutation stay-recovered-as-another-generation StartConditions \
   'previous.getOwnGeneration() == options.getOwnGeneration()' 'true'
-check_mutation connect-across-days NodeIdentity \
+test=replication.StartConditionsTest#shouldStayRecoveredOnlyAsTheSameReplicaOfTheSameSet \
+  define_mutation stay-recovered-in-another-replica-set StartConditions \
+  'previous.setName().equals(options.setName())' 'true'
+define_mutation connect-across-days NodeIdentity \
   'day.equals(other.day)' 'true'
-check_mutation delete-a-day-before-its-copy-is-durable DataRollover \
+define_mutation delete-a-day-before-its-copy-is-durable DataRollover \
   'target.syncDirectory();' ''
-scenario=replication.NextDayTest#shouldKeepThePreviousDayThroughAPowerLossAtEachStepOfARolloverToAnotherDevice \
-  check_mutation copy-a-day-without-a-sync DataRollover \
+test=replication.NextDayTest#shouldKeepThePreviousDayThroughAPowerLossAtEachStepOfARolloverToAnotherDevice \
+  define_mutation copy-a-day-without-a-sync DataRollover \
   'copy.sync();' ''
 
 # Identity
-check_mutation accept-foreign-data DataIdentity \
+define_mutation accept-foreign-data DataIdentity \
   '!equals(expected)' 'false'
-check_mutation accept-another-partition DataIdentity \
+define_mutation accept-another-partition DataIdentity \
   '!equals(expected)' '!day.equals(expected.day)'
-check_mutation refuse-an-earlier-day DataDirectory \
+define_mutation refuse-an-earlier-day DataDirectory \
   'stored.day().precedes(expected.day())' 'false'
-scenario=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
-  check_mutation forget-that-the-day-has-begun StartRecord \
+test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+  define_mutation forget-that-the-day-has-begun StartRecord \
   'hadStarted || writeStarted' 'writeStarted'
-scenario=replication.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecorded \
-  check_mutation serve-before-the-start-is-recorded StartRecord \
+test=replication.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecorded \
+  define_mutation serve-before-the-start-is-recorded StartRecord \
   'return durable;' 'return true;'
-scenario=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
-  check_mutation elect-a-journal-short-of-a-saved-position Election \
+test=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
+  define_mutation elect-a-journal-short-of-a-saved-position Election \
   '|| savedPosition > ownEnd.position()' ''
-scenario=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
-  check_mutation follow-without-comparing-checksums TruncationGuard \
+test=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
+  define_mutation follow-without-comparing-checksums TruncationGuard \
   'ownChecksum != primaryChecksum' 'false'
-scenario=replication.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
-  check_mutation truncate-recorded-entries TruncationGuard \
+test=replication.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
+  define_mutation truncate-recorded-entries TruncationGuard \
   'position < savedPosition' 'false'
-scenario=replication.ForeignDataTest#shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded \
-  check_mutation truncate-an-epoch-with-inputs TruncationGuard \
+test=replication.ForeignDataTest#shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded \
+  define_mutation truncate-an-epoch-with-inputs TruncationGuard \
   'entry.getPayloadLength() > 0' 'false'
-check_mutation record-unsaved-entries-as-saved Storage \
+define_mutation record-unsaved-entries-as-saved Storage \
   'Math.min(savedPosition, syncer.getSyncedPosition())' 'syncer.getSyncedPosition()'
+test=replication.ForeignDataTest#shouldRefuseASingleForeignSegment \
+  define_mutation accept-a-foreign-segment DataDirectory \
+  'segments.requireIdentity(identity);' ''
+test=replication.ForeignDataTest#shouldRefuseAForeignSnapshot \
+  define_mutation accept-a-foreign-snapshot SnapshotStore \
+  'identity != null && header.identity().isPresent()' 'false'
+test=testsupport.HandshakeTest#shouldRefuseANodeOfAnotherDayOrReplicaSetByName \
+  define_mutation connect-across-replica-sets NodeIdentity \
+  'replicaSet.equals(other.replicaSet)' 'true'
+test=replication.NextDayTest#shouldGiveTheDirectoryOfARedatedDayToTheLaterDayOfThatDate \
+  define_mutation order-days-by-date ClusterDay \
+  'dayCounter < other.dayCounter' 'tradingDay < other.tradingDay'
+test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+  define_mutation skip-the-sync-of-the-start-record StartRecord \
+  'file.sync();' ''
+test=replication.ForeignDataTest#shouldKeepTheUnsavedEntriesThatItRemoves \
+  define_mutation discard-removed-entries TruncationGuard \
+  'file.write(ByteBuffer.wrap(bytes), entry.getPosition() - position);' ''
 
 # Sessions and retries
-check_mutation no-login-fence RequestQueue \
+define_mutation no-login-fence RequestQueue \
   '|| !session.isCurrentLogin(request.loginNumber)' ''
-check_mutation no-order-id-deduplication RequestQueue \
+define_mutation no-order-id-deduplication RequestQueue \
   'session.highestOrderId = request.orderId;' ''
-check_mutation no-resend-after-failover PartitionClient \
+define_mutation no-resend-after-failover PartitionClient \
   'window.resendAll(link);' ''
-check_mutation journal-resent-inputs-again Sequencer \
+define_mutation journal-resent-inputs-again Sequencer \
   'linkSequence <= link.linkSequence' 'false' \
   'linkSequence != link.linkSequence + 1' 'false'
-check_mutation busy-for-a-possibly-effective-id SessionRoute \
+define_mutation busy-for-a-possibly-effective-id SessionRoute \
   'isUnusedId(request, knownDuplicate) ? type' 'true ? type'
-check_mutation forward-a-retry-of-a-busy-id RequestRouter \
+define_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
-check_mutation resend-an-id-that-got-busy RetryQueue \
+define_mutation resend-an-id-that-got-busy RetryQueue \
   '&& repeats.refused' '&& false'
-check_mutation skip-missed-reports ReportStream \
+define_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'
 
 # Cancels and limits
-check_mutation cancel-keeps-the-mark RequestQueue \
+define_mutation cancel-keeps-the-mark RequestQueue \
   'session.raiseMark(request.highestSentOrderId);
         if (isDuplicate) {
             reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
         } else' 'if (isDuplicate) { reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE); } else'
-check_mutation match-expired-orders RequestQueue \
+test=matching.CancelFinalityTest#shouldNotRaiseTheMarkToTheTargetOfACancel \
+  define_mutation cancel-raises-the-mark-to-its-target RequestQueue \
+  'matcher.cancelOrder(session, request);' \
+  'session.raiseMark(request.firstOrderId); matcher.cancelOrder(session, request);'
+test=matching.CancelFinalityTest#shouldUseUpTheIdsUpToThatOfAMassCancel \
+  define_mutation mass-cancel-keeps-the-mark RequestQueue \
+  'session.raiseMark(request.orderId);' ''
+test=gateway.QueueLimitTest#shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsAnswered \
+  define_mutation forget-the-ids-of-refused-orders RequestRouter \
+  'Math.max(message.highestSentOrderId(), highestSentOrderIds[partition])' 'message.highestSentOrderId()'
+test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
+  define_mutation ignore-the-members-highest-sent-id RequestRouter \
+  'Math.max(message.highestSentOrderId(), highestSentOrderIds[partition])' 'highestSentOrderIds[partition]'
+test=fix.FailoverTest#shouldMassCancelAfterAllThreeNodesRestartWithEmptyDisksAndAnEarlierClock \
+  define_mutation send-a-fix-mass-cancel-without-its-login NativeLink \
+  '.firstLoginNumber(firstLoginNumber)' '.firstLoginNumber(0)'
+test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId \
+  define_mutation expired-order-keeps-the-mark RequestQueue \
+  'session.highestOrderId = request.orderId;' \
+  'if (!request.isExpired) { session.highestOrderId = request.orderId; }'
+test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId \
+  define_mutation busy-for-an-expired-duplicate RequestQueue \
+  'if (!hasNewOrderId(session, request)) {' 'if (!hasNewOrderId(session, request) && !request.isExpired) {'
+define_mutation match-expired-orders RequestQueue \
   'request.isExpired' 'false'
-check_mutation mass-cancel-needs-a-new-id RequestQueue \
+define_mutation mass-cancel-needs-a-new-id RequestQueue \
   'request.firstLoginNumber == 0 &&' ''
-check_mutation retried-mass-cancel-reaches-later-orders LoginHistory \
+define_mutation retried-mass-cancel-reaches-later-orders LoginHistory \
   'mark = marks.getLong(index);' ''
-check_mutation trade-with-covered-orders Matcher \
+define_mutation trade-with-covered-orders Matcher \
   '|| state.hasCoveredOrders()' ''
-check_mutation replace-a-covered-order Matcher \
+test=matching.CancelFinalityTest#shouldNotTradeWithOrdersThatAKillSwitchHasYetToRemove \
+  define_mutation trade-after-a-kill-switch MassCancelQueue \
+  'widest != null && widest.coversOrderId(order)' \
+  'widest != null && widest.orderId != 0 && widest.coversOrderId(order)'
+test=matching.CancelFinalityTest#shouldAnswerBusyWithoutAnyEffectIfTooManyCoveredOrdersAreInTheWay \
+  define_mutation remove-covered-orders-without-a-limit Matcher \
+  'preview.coveredCount > maxCount ||' ''
+define_mutation replace-a-covered-order Matcher \
   'if (removeIfCovered(request, handle))' 'if (false)'
-check_mutation finish-the-oldest-mass-cancel-first MassCanceler \
+test=matching.CancelFinalityTest#shouldShareTheStepsEquallyBetweenSessions \
+  define_mutation finish-the-oldest-mass-cancel-first MassCanceler \
   'isRoundRobin = state.rules.hasImmediateMassCancels();' 'isRoundRobin = state.cancelingSessions.size() == 1;'
-check_mutation sweep-without-a-limit Matcher \
+define_mutation sweep-without-a-limit Matcher \
   'visitedCount == state.rules.maxSweepOrders()' 'false'
-check_mutation never-charge-sweeps RequestQueue \
+define_mutation never-charge-sweeps RequestQueue \
   'sweepMeter.chargeSession(session);' ''
-check_mutation lose-the-sweep-debt-in-a-snapshot SnapshotCodec \
+define_mutation lose-the-sweep-debt-in-a-snapshot SnapshotCodec \
   'session.sweepDebt.read(input);' 'new SweepDebt(1).read(input);'
-check_mutation no-sweep-debt-of-the-partition SweepMeter \
+define_mutation no-sweep-debt-of-the-partition SweepMeter \
   'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
-check_mutation no-total-order-limit MarketState \
+define_mutation no-total-order-limit MarketState \
   '- orderIndex.getOrderCount();' ';'
 
+# Client library
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-old-orders StaleOrders \
+  'getCreationNs() - minCreationNs < 0' 'getCreationNs() == Long.MIN_VALUE'
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-canceled-orders StaleOrders \
+  'canceledOrderIds.add(request.firstOrderId());' ''
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-orders-of-a-mass-canceled-symbol StaleOrders \
+  '|| canceledSymbols.contains(request.symbol())' ''
+test=gateway.ClientLibraryTest#shouldWithdrawAnOrderThatIsCanceledJustBeforeTheLogin \
+  define_mutation send-orders-before-a-mass-cancel-of-all StaleOrders \
+  '|| canceledSymbols.contains(Symbols.ALL)' ''
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-the-replace-of-a-canceled-order StaleOrders \
+  ': request.firstOrderId();' ': request.orderId();'
+test=gateway.ClientLibraryTest#shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld \
+  define_mutation resend-a-stale-order-as-new RetryQueue \
+  'encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());' ''
+test=gateway.ClientLibraryTest#shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld \
+  define_mutation withdraw-an-order-that-was-sent RetryQueue \
+  'isStale && request.requestId() >= firstUnsentRequestId' 'isStale'
+test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
+  define_mutation cancel-without-the-highest-sent-id RetryQueue \
+  'encoder.highestSentOrderId(stored.getHighestOrderId());' ''
+test=gateway.ClientLibraryTest#shouldAcceptAnOrderThatFollowsACancelWhileBothAwaitTheLogin \
+  define_mutation resend-a-cancel-with-a-later-highest-id RetryQueue \
+  'stored.getHighestOrderId()' 'highestOrderId'
+test=gateway.ClientLibraryTest#shouldMassCancelInAPartitionWhoseMarkIsUnknown \
+  define_mutation mass-cancel-without-its-login RetryQueue \
+  'encoder.firstLoginNumber(massCancel.firstLoginNumber);' ''
+test=gateway.ClientLibraryTest#shouldNotCancelLaterOrdersWhenTheLibraryResendsAMassCancel \
+  define_mutation resend-a-mass-cancel-with-a-later-login RetryQueue \
+  'massCancel.firstLoginNumber == 0' 'true'
+
 # Overload
-check_mutation refuse-cancels PendingInputQueue \
+define_mutation refuse-cancels PendingInputQueue \
   'Requests.isCancel(' 'java.util.Objects.isNull('
-check_mutation sequence-old-orders InputReceiver \
+define_mutation sequence-old-orders InputReceiver \
   'queuedUs > MarketRules.MAX_QUEUED_US' 'false'
-check_mutation ignore-the-wait-in-a-members-socket MemberConnection \
+test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway \
+  define_mutation ignore-the-wait-in-a-members-socket MemberConnection \
   'connection.getArrivalNs()' 'loop.getNowNs()'
-check_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
+test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
+  define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
   'expectedArrivalNs = time.expectedArrivalNs();' ''
-check_mutation forget-the-age-of-a-resent-order InputWindow \
+define_mutation forget-the-age-of-a-resent-order InputWindow \
   'batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)' '0'
-check_mutation never-open-a-detour ReplicaLinks \
-  'links.add(linkFactory.apply(route));' ''
-scenario=ClientScenarioTest#shouldCancelThroughTwoBackupsAtTheOnlyGateway \
-  check_mutation forward-through-one-replica-only ReplicaLinks \
-  'secondHop != target && !secondHop.isResponsive()' 'false'
-scenario=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
-  check_mutation never-hedge ReportSourceSelector \
+test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
+  define_mutation ignore-the-wait-that-a-member-states RequestRouter \
+  'MICROSECONDS.toNanos(message.queuedUs())' '0'
+test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown \
+  define_mutation hold-orders-without-a-limit SessionRoute \
+  'pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);' ''
+test=gateway.SlowNetworkTest#shouldNeitherRefuseOrdersNorElectBecauseOfDistance \
+  define_mutation count-the-wire-as-waiting LinkProber \
+  '+ (isStarting() ? 0 : estimator.getPathDelayNs())' ''
+test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
+  define_mutation sequence-orders-in-a-stall InputReceiver \
+  '|| refusesOrders' ''
+test=gateway.QueueLimitTest#shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnotherIsOverdue \
+  define_mutation ignore-an-overdue-entry StallDetector \
+  'entries.isOverdue(nowNs) ||' '' \
+  'entries.getQueueDelayNs(nowNs) > 2 * QueueDelayController.MAX_QUEUED_NS ||' ''
+test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileNoBackupIsRunning \
+  define_mutation sequence-orders-without-a-backup Replica \
+  'peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING)' 'true'
+test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
+  define_mutation count-a-recovering-replica-as-a-backup Replica \
+  '&& !peer.hasRole(ReplicaRole.RECOVERING)' ''
+test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups \
+  define_mutation forward-old-fix-orders SessionServer \
+  'Requests.isCancel(request.action()) ? 0 : admission.measureSavedOrder()' \
+  'Requests.isCancel(request.action()) ? 0 : 0 * admission.measureSavedOrder()'
+test=fix.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \
+  define_mutation forget-the-wait-in-a-fix-shard NativeLink \
+  '.queuedUs(queuedUs)' '.queuedUs(0)'
+test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup \
+  define_mutation forget-the-wait-in-a-fix-proxy SocketProxy \
+  'loop.getNowNs() - member.getArrivalNs()' '0'
+test=fix.FailoverTest#shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfterTheTakeover \
+  define_mutation trade-an-order-that-a-fix-engine-resends SessionProtocol \
+  'fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs' 'false'
+test=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
+  define_mutation never-hedge ReportSourceSelector \
   'else if (decideHedge())' 'else if (false)'
-scenario=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
-  check_mutation forward-into-a-stall QueueDelayController \
+test=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
+  define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'
-check_mutation overtake-held-cancels PendingInputQueue \
+define_mutation overtake-held-cancels PendingInputQueue \
   'overdueCancels.size() > 0' 'recentInputs.isEmpty()'
-scenario=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
-  check_mutation never-resume-a-slow-member MemberOutput \
+test=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
+  define_mutation never-resume-a-slow-member MemberOutput \
   'onCapacityAvailable.run();' ''
 
+# Cut links
+test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \
+  define_mutation keep-an-unreachable-primary GatewayRoutes \
+  'replica.startHandover(bestHop - 1);' ''
+test=gateway.NetworkCutTest#shouldKeepTheMemberWhileAPartitionIsPausedForAllGateways \
+  define_mutation move-members-when-a-partition-is-down IsolationDetector \
+  'if (hasReply) {' 'if (hasReply) { if (true) { return true; }'
+test=gateway.NetworkCutTest#shouldCancelThroughABackupWhenThePrimaryIsCutOff \
+  define_mutation never-open-a-detour ReplicaLinks \
+  'links.add(linkFactory.apply(route));' ''
+test=ClientScenarioTest#shouldCancelThroughTwoBackupsAtTheOnlyGateway \
+  define_mutation forward-through-one-replica-only ReplicaLinks \
+  'secondHop != target && !secondHop.isResponsive()' 'false'
+
 # Market data
-check_mutation publish-unsaved-entries JournalStream \
+define_mutation publish-unsaved-entries JournalStream \
   'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
-check_mutation publish-mid-sweep PublisherBooks \
-  'setLastEvent(book.getSymbolSequence(),' 'setLastEvent(book.getSymbolSequence() & -2,'
-check_mutation forget-skipped-versions BookTopics 'wordMask |= history' 'wordMask = history'
-check_mutation never-resubscribe FeedClient \
+define_mutation publish-mid-sweep ItchFeed \
+  'private boolean current;' \
+  'private boolean current; public java.util.function.IntConsumer onExecution = index -> {};' \
+  'encoder.writeExecution(' 'onExecution.accept(listingIndex); encoder.writeExecution(' \
+  --in PublisherNode \
+  'drain = new ClientDrain(loop);' \
+  'drain = new ClientDrain(loop);
+   itchFeed.onExecution = index -> books.onRequestedDepthChange(
+     books.getConflator().findOrAddTopic(engine.getBooks().get(index).getSymbol()));'
+define_mutation forget-skipped-versions BookTopics 'wordMask |= history' 'wordMask = history'
+define_mutation never-resubscribe FeedClient \
   'subscriptions.values().forEach(FeedClient.this::requestImage);' \
   'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
-check_mutation renumber-itch-after-a-checkpoint ItchLog \
-  'nextSequence = position.nextSequence();' 'nextSequence = Math.max(1, position.nextSequence() - 1);'
+define_mutation renumber-itch-after-a-checkpoint ItchLog \
+  'nextSequence = start.nextSequence();' 'nextSequence = Math.max(1, start.nextSequence() - 1);'
 
 # Bugs that the simulator has found
-scenario=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOtherLacks \
-  check_mutation truncate-inside-an-entry BackupRole \
-  'ownEnd.lastEpoch() == response.commonEpoch()' 'true'
-check_mutation keep-members-on-an-isolated-gateway IsolationDetector \
+test=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOtherLacks \
+  define_mutation truncate-inside-an-entry BackupRole \
+  'ownEnd.lastEpoch() == response.commonEpoch()' 'true' \
+  'response.result() != FollowResult.TRUNCATE && prefixLimitPosition' 'prefixLimitPosition'
+test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
+  define_mutation keep-members-on-an-isolated-gateway IsolationDetector \
   '.filter(this::isIsolatedFrom)' '.filter(partition -> false)'
-check_mutation replay-before-the-login-status ReportSender \
+test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
+  define_mutation replay-before-the-login-status ReportSender \
   'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'
+test=ReplicationScenarioTest#shouldStopAPrimaryThatCannotReadAnEntryThatOnlyItHas \
+  define_mutation wait-for-the-repair-of-an-unsaved-entry LogRepairer \
+  'throw Journal.createDamageException(damagedPosition);' ''
+test=ReplicationScenarioTest#shouldKeepAllReportsWhenBothBackupsInstallSnapshotsAndThePrimaryIsLost \
+  define_mutation install-a-snapshot-before-deriving-reports SnapshotTransfer \
+  '!storage.isIdle()' '!storage.getSyncer().isIdle()' \
+  --in BackupRole \
+  'state.advanceSavedPosition(journal.getEndPosition());' ''
