@@ -92,6 +92,8 @@
     <field name="rulesVersion" id="4" type="uint16" description="Never lower than before."/>
   </sbe:message>
 
+  <sbe:message name="PackedOrdersInput" id="45" description="The payload is OrderInputs; see PackedOrders.java."/>
+
   <sbe:message name="ReferencePriceInput" id="47" description="No effect if the symbol is not listed.">
     <field name="symbol" id="1" type="int64"/>
     <field name="referencePrice" id="2" type="int32" description="Applies instead of the last price until a trade."/>

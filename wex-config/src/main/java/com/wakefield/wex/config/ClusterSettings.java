@@ -34,7 +34,7 @@ public record ClusterSettings(
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
             true,
             ReplyPolicy.ONE_BACKUP,
-            1L << 30,
+            384L << 20,
             4_000_000,
             5_000_000,
             25_000,

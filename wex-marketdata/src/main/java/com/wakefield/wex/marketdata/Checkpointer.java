@@ -46,7 +46,7 @@ final class Checkpointer {
     static final int MAX_COPIED_ORDER_COUNT = 20_000;
 
     /** A background replay needs a core, so it is deferred while the journal grows faster than this. */
-    private static final long SURGE_BYTES_PER_SECOND = 16 << 20;
+    private static final long SURGE_BYTES_PER_SECOND = 6 << 20;
 
     private static final int MAX_DEFERRAL_SECONDS = 120;
 

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -80,8 +81,8 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
      * Applies each input of a journal entry. The reports are those of {@link #onInput}, but large books are faster this
      * way.
      *
-     * @param controlInputListener gets each input other than an {@code OrderInput}, once it and all earlier inputs have
-     *     been applied. Only a {@code LinkProgressInput} may be passed ahead of the orders before it.
+     * @param controlInputListener gets each input other than an order, once it and all earlier inputs have been
+     *     applied. Only a {@code LinkProgressInput} may be passed ahead of the orders before it.
      */
     public void onEntry(LogRecord entry, InputHandler controlInputListener) {
         beginInputs(entry.getTimestampNs());
@@ -89,13 +90,12 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         DirectBuffer buffer = entry.getBuffer();
         entryInput.setVersion(entry.getFormatVersion());
         int endOffset = entry.getPayloadOffset() + entry.getPayloadLength();
-        int offset = requests.addConsecutive(buffer, entry.getPayloadOffset(), endOffset);
-        while (offset < endOffset) {
-            queueOrApplyInput(entryInput.wrap(buffer, offset));
-            if (entryInput.getType() != OrderInputDecoder.TEMPLATE_ID) {
+        for (int offset = entry.getPayloadOffset(); offset < endOffset; offset += entryInput.getLength()) {
+            int type = entryInput.wrap(buffer, offset).getType();
+            queueOrApplyInput(entryInput);
+            if (type != PackedOrdersInputDecoder.TEMPLATE_ID && type != OrderInputDecoder.TEMPLATE_ID) {
                 controlInputListener.onInput(entry.getTimestampNs(), entryInput);
             }
-            offset = requests.addConsecutive(buffer, offset + entryInput.getLength(), endOffset);
         }
         endInputs();
     }
@@ -301,7 +301,9 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     }
 
     private void queueOrApplyInput(Frame input) {
-        if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
+        if (input.getType() == PackedOrdersInputDecoder.TEMPLATE_ID) {
+            requests.addPacked(input);
+        } else if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
             requests.add(input);
         } else if (input.getType() != LinkProgressInputDecoder.TEMPLATE_ID) {
             requests.flush();

@@ -1,16 +1,14 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.OrderUnpacker;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.Arrays;
-import org.agrona.DirectBuffer;
-import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Collects consecutive requests, so that their memory is prefetched together, and then applies them in order. */
@@ -18,12 +16,10 @@ final class RequestQueue {
     /** Enough to overlap cache misses, and few enough for the prefetched lines to stay in the first-level cache. */
     static final int CAPACITY = 64;
 
-    private static final int FRAME_HEADER =
-            Frame.allocate(new OrderInputEncoder()).getInt(0);
-
     private final Request[] requests = new Request[CAPACITY];
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
     private final UnsafeBuffer paddedInput = Frame.allocate(new OrderInputEncoder());
+    private final OrderUnpacker unpacker = new OrderUnpacker();
     private final MarketState state;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
@@ -53,24 +49,15 @@ final class RequestQueue {
         paddedInput.setMemory(
                 Frame.HEADER_LENGTH + blockLength, OrderInputDecoder.BLOCK_LENGTH - blockLength, (byte) 0);
         paddedInput.putBytes(0, input.getBuffer(), input.getOffset(), Frame.HEADER_LENGTH + blockLength);
-        addRequest(paddedInput.byteArray(), paddedInput.addressOffset());
+        addRequest(paddedInput);
     }
 
-    /**
-     * Adds the consecutive {@code OrderInput} frames from {@code startOffset}, and returns the offset after them. The
-     * stride is a constant instead of each frame's length, so that the cache misses of the frames overlap.
-     */
-    int addConsecutive(DirectBuffer buffer, int startOffset, int endOffset) {
-        buffer.boundsCheck(startOffset, endOffset - startOffset);
-        byte[] array = buffer.byteArray();
-        long address = buffer.addressOffset();
-        int offset = startOffset;
-        while (endOffset - offset >= Requests.INPUT_FRAME_LENGTH
-                && UnsafeApi.getInt(array, address + offset) == FRAME_HEADER) {
-            addRequest(array, address + offset);
-            offset += Requests.INPUT_FRAME_LENGTH;
+    /** Adds each order of a {@code PackedOrdersInput}. */
+    void addPacked(Frame input) {
+        unpacker.wrap(input);
+        while (unpacker.hasNextOrder()) {
+            addRequest(unpacker.readOrder());
         }
-        return offset;
     }
 
     void flush() {
@@ -82,13 +69,13 @@ final class RequestQueue {
         reports.flush();
     }
 
-    private void addRequest(byte[] array, long frameAddress) {
+    private void addRequest(UnsafeBuffer frame) {
         if (requestCount == 0) {
             // Growing the index only here keeps the buckets of the queued requests valid.
             state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + CAPACITY);
         }
         Request request = requests[requestCount++];
-        request.decode(array, frameAddress);
+        request.decode(frame.byteArray(), frame.addressOffset());
         // These lookups overlap with decoding. In applyRequest, their latency would follow a mispredicted branch.
         request.listingIndex = state.bookTable.findListingIndex(request.symbol);
         request.bucket = state.orderIndex.getBucket(request.session, request.getIndexedOrderId());

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.OrderPacker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.reference.ReferenceBook;
@@ -90,20 +91,32 @@ class ReferenceEquivalenceTest {
 
     private static final class EntryBuilder implements InputHandler {
         private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+        private final OrderPacker packer = new OrderPacker();
         private int length = LogRecord.HEADER_LENGTH;
 
         @Override
         public void onInput(long timestampNs, Frame input) {
-            buffer.putBytes(length, input.getBuffer(), input.getOffset(), input.getLength());
-            length += input.getLength();
+            if (packer.getLength() > LogRecord.MAX_LENGTH / 2) {
+                appendFrame(packer.finishFrame());
+            }
+            if (!packer.tryAdd(input)) {
+                appendFrame(packer.finishFrame());
+                appendFrame(input);
+            }
         }
 
         LogRecord finishEntry(long timestampNs) {
+            appendFrame(packer.finishFrame());
             buffer.putInt(LogRecord.LENGTH_OFFSET, length, ByteOrder.LITTLE_ENDIAN);
             buffer.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
             buffer.putLong(LogRecord.TIMESTAMP_OFFSET, timestampNs, ByteOrder.LITTLE_ENDIAN);
             length = LogRecord.HEADER_LENGTH;
             return new LogRecord().wrap(buffer, 0);
+        }
+
+        private void appendFrame(Frame input) {
+            buffer.putBytes(length, input.getBuffer(), input.getOffset(), input.getLength());
+            length += input.getLength();
         }
     }
 

@@ -91,7 +91,10 @@ final class LinkServer implements Acceptor {
             return 0;
         }
         int workCount = 0;
-        credit.updateCredit(nowNs, replica.getSavedPosition(), replica.getAppliedPosition());
+        credit.updateCredit(
+                nowNs,
+                replica.getStateMachine().getLinkInputCount(),
+                replica.getAppliedPosition() == replica.getSavedPosition());
         int creditPerMs = Math.max(1, credit.getCreditPerMs() / Math.max(1, activeLinkCount));
         boolean stalled = stallDetector.poll(nowNs);
         activeLinkCount = 0;

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.EntryPipeline;
 import com.wakefield.wex.transport.FatalException;
@@ -131,7 +132,8 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         int endOffset = entry.getOffset() + entry.getLength();
         for (int offset = entry.getPayloadOffset(); offset < endOffset; offset += input.getLength()) {
             int type = input.wrap(entry.getBuffer(), offset).getType();
-            if (type != OrderInputDecoder.TEMPLATE_ID
+            if (type != PackedOrdersInputDecoder.TEMPLATE_ID
+                    && type != OrderInputDecoder.TEMPLATE_ID
                     && type != LinkProgressInputDecoder.TEMPLATE_ID
                     && type != ContinueInputDecoder.TEMPLATE_ID) {
                 return false;

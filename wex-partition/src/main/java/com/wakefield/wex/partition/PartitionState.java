@@ -51,6 +51,7 @@ final class PartitionState implements StateMachine {
     private @Nullable OutputAppender output;
     private @Nullable Listener listener;
     private long stateHash;
+    private long linkInputCount;
 
     /** Creates a state that matches on {@code matcherExecutor}, or on the calling thread if that is null. */
     PartitionState(@Nullable Executor matcherExecutor) {
@@ -86,6 +87,11 @@ final class PartitionState implements StateMachine {
     /** Returns the sequence number of the last applied input of a gateway link, or 0. */
     long getLinkSequence(long linkId) {
         return sequencesByLinkId.getOrDefault(linkId, 0);
+    }
+
+    /** Returns how many inputs of gateways this object has applied. A snapshot does not restore it. */
+    long getLinkInputCount() {
+        return linkInputCount;
     }
 
     @Override
@@ -150,6 +156,7 @@ final class PartitionState implements StateMachine {
     private void onControlInput(long timestampNs, Frame input) {
         if (input.getType() == LinkProgressInputDecoder.TEMPLATE_ID) {
             input.decode(progressDecoder);
+            linkInputCount += progressDecoder.linkSequence() - getLinkSequence(progressDecoder.linkId());
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
             listener.onLogin(input.decode(loginDecoder).session());

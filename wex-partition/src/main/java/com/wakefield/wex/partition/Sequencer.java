@@ -8,6 +8,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderPacker;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
@@ -38,6 +39,9 @@ final class Sequencer {
     /** An entry has one timestamp, so the times at which its inputs' ages were judged may differ only this much. */
     private static final long MAX_ENTRY_SPAN_NS = MILLISECONDS.toNanos(1);
 
+    /** An entry is matched whole, and its length does not bound the number of packed orders closely enough. */
+    private static final int MAX_LINK_INPUTS_PER_ENTRY = 448;
+
     private static final long NO_INPUT = Long.MAX_VALUE;
 
     private final Clock clock;
@@ -48,7 +52,11 @@ final class Sequencer {
     private final LinkProgressInputEncoder progressEncoder = new LinkProgressInputEncoder();
     private final UnsafeBuffer progressInput = Frame.allocate(progressEncoder);
     private final UnsafeBuffer continueInput = Frame.allocate(new ContinueInputEncoder());
+    /** The last orders of the open run, which the open entry has room for but does not hold yet. */
+    private final OrderPacker packer = new OrderPacker();
+
     private @Nullable LinkProgress openRun;
+    private int linkInputCount;
     private long continuePosition;
 
     // When the open entry got its first and its last input from a gateway.
@@ -76,7 +84,9 @@ final class Sequencer {
     /** Call this on becoming the serving primary, when every entry is applied. Starts an empty journal. */
     void start() {
         progressByLinkId.clear();
+        packer.clear();
         openRun = null;
+        linkInputCount = 0;
         firstInputNs = NO_INPUT;
         continuePosition = 0;
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
@@ -124,14 +134,18 @@ final class Sequencer {
         if (linkSequence != link.linkSequence + 1) {
             throw new ProtocolException("linkSequence is " + linkSequence + ", expected " + (link.linkSequence + 1));
         }
-        if (nowNs - MAX_ENTRY_SPAN_NS > firstInputNs) {
+        if (nowNs - MAX_ENTRY_SPAN_NS > firstInputNs || linkInputCount == MAX_LINK_INPUTS_PER_ENTRY) {
             sealEntry();
         }
         if (link != openRun) {
             closeRun();
         }
         reserve(input.getLength());
-        replica.appendInput(input.getBuffer(), input.getOffset(), input.getLength());
+        if (!packer.tryAdd(input)) {
+            appendPackedOrders();
+            appendFrame(input);
+        }
+        linkInputCount++;
         link.linkSequence = linkSequence;
         openRun = link;
         firstInputNs = Math.min(firstInputNs, nowNs);
@@ -159,11 +173,12 @@ final class Sequencer {
     /** Journals an input that comes from no gateway. The replica must be able to append. */
     void appendOwnInput(DirectBuffer input) {
         reserve(input.capacity());
+        appendPackedOrders();
         replica.appendInput(input, 0, input.capacity());
     }
 
     private void reserve(int length) {
-        if (replica.getRemainingEntryLength() < length + PROGRESS_LENGTH) {
+        if (replica.getRemainingEntryLength() < packer.getLength() + length + PROGRESS_LENGTH) {
             sealEntry();
         }
     }
@@ -172,14 +187,26 @@ final class Sequencer {
     private void sealEntry() {
         closeRun();
         replica.sealEntry(firstInputNs == NO_INPUT ? 0 : clock.getMonotonicNs() - lastInputNs);
+        linkInputCount = 0;
         firstInputNs = NO_INPUT;
     }
 
     private void closeRun() {
         if (openRun != null) {
+            appendPackedOrders();
             progressEncoder.linkId(openRun.linkId).linkSequence(openRun.linkSequence);
             replica.appendInput(progressInput, 0, PROGRESS_LENGTH);
             openRun = null;
         }
+    }
+
+    private void appendPackedOrders() {
+        if (!packer.isEmpty()) {
+            appendFrame(packer.finishFrame());
+        }
+    }
+
+    private void appendFrame(Frame input) {
+        replica.appendInput(input.getBuffer(), input.getOffset(), input.getLength());
     }
 }

@@ -4,14 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.protocol.Requests;
 import org.junit.jupiter.api.Test;
 
 class CreditControllerTest {
 
     private final CreditController controller = new CreditController();
     private long nowNs;
-    private long appliedPosition;
+    private long appliedCount;
 
     @Test
     void shouldGrantAllCreditWhileTheMatcherKeepsUp() {
@@ -51,9 +50,8 @@ class CreditControllerTest {
     private void matchInputs(int durationMs, long inputsPerMs, long queuedCount) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             nowNs += MILLISECONDS.toNanos(1);
-            appliedPosition += inputsPerMs * Requests.INPUT_FRAME_LENGTH;
-            controller.updateCredit(
-                    nowNs, appliedPosition + queuedCount * Requests.INPUT_FRAME_LENGTH, appliedPosition);
+            appliedCount += inputsPerMs;
+            controller.updateCredit(nowNs, appliedCount, queuedCount == 0);
         }
     }
 }

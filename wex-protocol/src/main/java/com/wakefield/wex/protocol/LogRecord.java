@@ -2,8 +2,10 @@ package com.wakefield.wex.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of one record of a replicated log. A record of the journal is called an entry. A position is a byte
@@ -37,6 +39,7 @@ public final class LogRecord {
 
     private DirectBuffer buffer = new UnsafeBuffer();
     private int offset;
+    private @Nullable OrderUnpacker unpacker;
 
     /** Points this view at the record whose header is at {@code offset}. */
     public LogRecord wrap(DirectBuffer buffer, int offset) {
@@ -93,13 +96,34 @@ public final class LogRecord {
         return getLength() - HEADER_LENGTH;
     }
 
-    /** Passes each frame of this entry's payload to {@code handler}, through the reusable view {@code input}. */
+    /**
+     * Passes each input of this entry to {@code handler}, through the reusable view {@code input}. A packed order is
+     * passed as its {@code OrderInput}.
+     */
     public void forEachInput(Frame input, InputHandler handler) {
         long timestampNs = getTimestampNs();
         int limit = offset + getLength();
-        input.setVersion(getFormatVersion());
-        for (int inputOffset = getPayloadOffset(); inputOffset < limit; inputOffset += input.getLength()) {
-            handler.onInput(timestampNs, input.wrap(buffer, inputOffset));
+        int inputOffset = getPayloadOffset();
+        while (inputOffset < limit) {
+            inputOffset += input.setVersion(getFormatVersion())
+                    .wrap(buffer, inputOffset)
+                    .getLength();
+            if (input.getType() == PackedOrdersInputDecoder.TEMPLATE_ID) {
+                forEachPackedOrder(input, handler);
+            } else {
+                handler.onInput(timestampNs, input);
+            }
+        }
+    }
+
+    private void forEachPackedOrder(Frame input, InputHandler handler) {
+        if (unpacker == null) {
+            unpacker = new OrderUnpacker();
+        }
+        unpacker.wrap(input);
+        input.setVersion(ProtocolVersion.CURRENT);
+        while (unpacker.hasNextOrder()) {
+            handler.onInput(getTimestampNs(), input.wrap(unpacker.readOrder(), 0));
         }
     }
 }

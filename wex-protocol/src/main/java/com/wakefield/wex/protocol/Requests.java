@@ -7,7 +7,7 @@ import com.wakefield.wex.protocol.codec.RequestEncoder;
 
 /** Properties of an order message that gateways and replicas both need. */
 public final class Requests {
-    /** The length of an {@code OrderInput} frame, on a link and in the journal. */
+    /** The length of an {@code OrderInput} frame. */
     public static final int INPUT_FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
 
     private static final long NANOS_PER_MICRO = 1_000;

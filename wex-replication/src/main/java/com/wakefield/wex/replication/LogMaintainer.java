@@ -43,7 +43,9 @@ final class LogMaintainer {
     }
 
     void poll(long nowNs) {
-        surgeDetector.recordPosition(nowNs, storage.getJournal().getEndPosition());
+        surgeDetector.recordPosition(
+                nowNs,
+                storage.getJournal().getEndPosition() + storage.getOutputLog().getEndPosition());
         boolean surging = surgeDetector.isSurging(nowNs);
         journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging, journalCompressor.isBacklogFull());
         outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging, outputCompressor.isBacklogFull());

@@ -3,7 +3,10 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** Detects that a journal grows by more than 16 MiB/s. Background work then leaves the CPUs and the disk to it. */
+/**
+ * Detects that a replica's two logs together grow by more than 16 MiB/s. Background work then leaves the CPUs and the
+ * disk to them.
+ */
 final class SurgeDetector {
     private static final long SAMPLE_BYTES = 4 << 20;
     private static final long MAX_SAMPLE_DURATION_NS = MILLISECONDS.toNanos(250);
@@ -15,12 +18,12 @@ final class SurgeDetector {
     private long sampleStartNs;
     private long surgeEndNs = Long.MIN_VALUE;
 
-    void recordPosition(long nowNs, long journalPosition) {
-        if (journalPosition - samplePosition >= SAMPLE_BYTES) {
+    void recordPosition(long nowNs, long totalLength) {
+        if (totalLength - samplePosition >= SAMPLE_BYTES) {
             if (nowNs - sampleStartNs < MAX_SAMPLE_DURATION_NS) {
                 surgeEndNs = nowNs + HOLD_NS;
             }
-            samplePosition = journalPosition;
+            samplePosition = totalLength;
             sampleStartNs = nowNs;
         }
     }

@@ -6,8 +6,8 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.cli.admin.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.PackedOrders;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.replication.JournalSummary;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -76,7 +76,7 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
     private static void printLoss(PrintWriter output, long startPosition, long endPosition, String evidence) {
         if (endPosition > startPosition) {
             output.println("  positions " + startPosition + " to " + endPosition + " (up to "
-                    + (endPosition - startPosition) / Requests.INPUT_FRAME_LENGTH + " order messages), " + evidence);
+                    + (endPosition - startPosition) / PackedOrders.HEADER_LENGTH + " order messages), " + evidence);
         }
     }
 }

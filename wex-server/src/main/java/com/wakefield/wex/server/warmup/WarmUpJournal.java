@@ -8,6 +8,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OrderPacker;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
@@ -45,6 +46,9 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
     private final SplittableRandom random = new SplittableRandom(1);
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogRecord.MAX_LENGTH]);
     private final OrderInputEncoder orderInput = new OrderInputEncoder();
+    private final Frame order = new Frame();
+    private final UnsafeBuffer orderBuffer = Frame.allocate(orderInput);
+    private final OrderPacker packer = new OrderPacker();
     private final long[] symbols;
 
     /** The first IDs of orders that may be open, or 0. An order's index determines its symbol and side. */
@@ -79,8 +83,12 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
             return;
         }
         for (int count = random.nextInt(MAX_ORDERS_PER_ENTRY); count > 0; count--) {
-            appendOrder(random.nextInt(RECENT_ORDER_COUNT));
+            encodeOrder(random.nextInt(RECENT_ORDER_COUNT));
+            packer.tryAdd(order.wrap(orderBuffer, 0));
         }
+        Frame orders = packer.finishFrame();
+        entry.putBytes(entryLength, orders.getBuffer(), orders.getOffset(), orders.getLength());
+        entryLength += orders.getLength();
         entry.putInt(LogRecord.LENGTH_OFFSET, entryLength, LITTLE_ENDIAN);
         entry.putLong(LogRecord.POSITION_OFFSET, position, LITTLE_ENDIAN);
         entry.putLong(LogRecord.TIMESTAMP_OFFSET, timestampNs, LITTLE_ENDIAN);
@@ -116,13 +124,13 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {}
 
-    private void appendOrder(int orderIndex) {
+    private void encodeOrder(int orderIndex) {
         int listingIndex = orderIndex / 2 % symbols.length;
         int referencePrice = config.listings().get(listingIndex).getReferenceTickPrice();
         int priceOffset = random.nextInt(-2, LEVEL_COUNT) * Prices.getTickSize(referencePrice);
         boolean isBuy = orderIndex % 2 == 0;
-        RequestEncoder request =
-                appendInput(orderInput).session(SESSION).loginNumber(1).request();
+        orderBuffer.setMemory(Frame.HEADER_LENGTH, OrderInputEncoder.BLOCK_LENGTH, (byte) 0);
+        RequestEncoder request = orderInput.session(SESSION).loginNumber(1).request();
         request.symbol(symbols[listingIndex]).firstOrderId(recentOrderIds[orderIndex]);
         if (recentOrderIds[orderIndex] != 0 && random.nextInt(3) > 0) {
             request.action(Action.CANCEL);

@@ -1,5 +1,6 @@
 package com.wakefield.wex.benchmarks.matcher;
 
+import com.wakefield.wex.protocol.OrderPacker;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.matching.MatchingEngine;
@@ -18,6 +19,7 @@ final class WexContender implements Contender {
     private final MatchingEngine engine = new MatchingEngine(this::onReport);
     private final UnsafeBuffer journal = new UnsafeBuffer(ByteBuffer.allocateDirect(BATCH_SIZE * MAX_BYTES_PER_INPUT));
     private final LogRecord entry = new LogRecord();
+    private final OrderPacker packer = new OrderPacker();
     private final int inputsPerEntry;
     private int inputCount;
     private int entryOffset;
@@ -37,16 +39,19 @@ final class WexContender implements Contender {
     @Override
     public void onInput(long timestampNs, Frame input) {
         if (inputCount++ % inputsPerEntry == 0) {
+            appendPackedOrders();
             entryOffset = journalLength;
             journalLength += LogRecord.HEADER_LENGTH;
         }
-        journal.putBytes(journalLength, input.getBuffer(), input.getOffset(), input.getLength());
-        journalLength += input.getLength();
-        journal.putInt(entryOffset + LogRecord.LENGTH_OFFSET, journalLength - entryOffset, LITTLE_ENDIAN);
+        if (!packer.tryAdd(input)) {
+            appendPackedOrders();
+            appendFrame(input);
+        }
     }
 
     @Override
     public long executeBatch() {
+        appendPackedOrders();
         for (int offset = 0; offset < journalLength; offset += entry.getLength()) {
             engine.onEntry(entry.wrap(journal, offset), (timestampNs, input) -> {});
         }
@@ -58,6 +63,18 @@ final class WexContender implements Contender {
     @Override
     public void close() {
         engine.close();
+    }
+
+    private void appendPackedOrders() {
+        if (!packer.isEmpty()) {
+            appendFrame(packer.finishFrame());
+        }
+    }
+
+    private void appendFrame(Frame input) {
+        journal.putBytes(journalLength, input.getBuffer(), input.getOffset(), input.getLength());
+        journalLength += input.getLength();
+        journal.putInt(entryOffset + LogRecord.LENGTH_OFFSET, journalLength - entryOffset, LITTLE_ENDIAN);
     }
 
     private void onReport(ReportDecoder report) {

@@ -1,0 +1,148 @@
+package com.wakefield.wex.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.PackedOrdersInputEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Builds one frame of {@link PackedOrders} at a time, without allocation. */
+public final class OrderPacker {
+    /** Integers are written as whole words, so the buffer is a word longer than the longest frame. */
+    private final UnsafeBuffer output = new UnsafeBuffer(new byte[LogRecord.MAX_PAYLOAD_LENGTH + Long.BYTES]);
+
+    private final UnsafeBuffer order = new UnsafeBuffer();
+    private final PackedOrdersInputEncoder encoder = new PackedOrdersInputEncoder();
+    private final Frame frame = new Frame();
+
+    private int length = Frame.HEADER_LENGTH;
+    private int previousSession;
+    private int previousLoginNumber;
+    private int previousQueuedUs;
+    private long previousRequestId;
+    private long previousLatestId;
+
+    public boolean isEmpty() {
+        return length == Frame.HEADER_LENGTH;
+    }
+
+    /** Returns the length of the frame so far, or 0 if it has no order. */
+    public int getLength() {
+        return isEmpty() ? 0 : length;
+    }
+
+    /**
+     * Adds {@code input} if it is an {@code OrderInput} that has a packed form, and returns whether it did.
+     * {@link #getLength} grows by less than the length of {@code input}, and must stay within an entry's payload.
+     */
+    public boolean tryAdd(Frame input) {
+        if (input.getType() != OrderInputDecoder.TEMPLATE_ID || input.getLength() != Requests.INPUT_FRAME_LENGTH) {
+            return false;
+        }
+        order.wrap(input.getBuffer(), input.getOffset(), Requests.INPUT_FRAME_LENGTH);
+        if (!hasPackedForm()) {
+            return false;
+        }
+        writeOrder();
+        return true;
+    }
+
+    /** Returns the frame, which is valid until the next {@link #tryAdd}, and starts another. */
+    public Frame finishFrame() {
+        Frame.encode(encoder, output, 0, length - Frame.HEADER_LENGTH);
+        clear();
+        return frame.wrap(output, 0);
+    }
+
+    public void clear() {
+        length = Frame.HEADER_LENGTH;
+        previousSession = 0;
+        previousLoginNumber = 0;
+        previousQueuedUs = 0;
+        previousRequestId = 0;
+        previousLatestId = 0;
+    }
+
+    private boolean hasPackedForm() {
+        long action = getUnsignedByte(PackedOrders.ACTION);
+        long enumBits = action
+                | getUnsignedByte(PackedOrders.SIDE)
+                | getUnsignedByte(PackedOrders.ORDER_TYPE)
+                | getUnsignedByte(PackedOrders.TIME_IN_FORCE);
+        long booleanBits = getUnsignedByte(PackedOrders.KNOWN_DUPLICATE) | getUnsignedByte(PackedOrders.EXPIRED);
+        long cancelMask = PackedOrders.getCancelMask(action);
+        long omittedBits = (enumBits & ~PackedOrders.ENUM_MASK)
+                | (getUnsignedByte(PackedOrders.FLAGS) & ~PackedOrders.FLAGS_MASK)
+                | (booleanBits >>> 1)
+                | (getLong(PackedOrders.ORDER_ID) & cancelMask)
+                | (getLong(PackedOrders.HIGHEST_SENT_ORDER_ID) & ~cancelMask)
+                | getInt(PackedOrders.FIRST_LOGIN_NUMBER);
+        // The packed form omits any field that the schema adds after expired.
+        for (int offset = PackedOrders.EXPIRED + 1; offset < Requests.INPUT_FRAME_LENGTH; offset++) {
+            omittedBits |= order.getByte(offset);
+        }
+        return omittedBits == 0;
+    }
+
+    private void writeOrder() {
+        long action = getUnsignedByte(PackedOrders.ACTION);
+        int session = getInt(PackedOrders.SESSION);
+        int loginNumber = getInt(PackedOrders.LOGIN_NUMBER);
+        int queuedUs = order.getChar(PackedOrders.QUEUED_US, LITTLE_ENDIAN);
+        long requestId = getLong(PackedOrders.REQUEST_ID);
+        long latestId = getLong(PackedOrders.ORDER_ID) | getLong(PackedOrders.HIGHEST_SENT_ORDER_ID);
+        long targetBaseId = latestId & PackedOrders.getTargetMask(action);
+
+        int headerOffset = length;
+        length += PackedOrders.HEADER_LENGTH;
+        long header = action << PackedOrders.ACTION_SHIFT
+                | getUnsignedByte(PackedOrders.SIDE) << PackedOrders.SIDE_SHIFT
+                | getUnsignedByte(PackedOrders.ORDER_TYPE) << PackedOrders.ORDER_TYPE_SHIFT
+                | getUnsignedByte(PackedOrders.TIME_IN_FORCE) << PackedOrders.TIME_IN_FORCE_SHIFT
+                | getUnsignedByte(PackedOrders.FLAGS) << PackedOrders.FLAGS_SHIFT
+                | getUnsignedByte(PackedOrders.KNOWN_DUPLICATE) << PackedOrders.KNOWN_DUPLICATE_SHIFT
+                | getUnsignedByte(PackedOrders.EXPIRED) << PackedOrders.EXPIRED_SHIFT;
+        header |= writeInteger(0, Integer.toUnsignedLong(session ^ previousSession));
+        header |= writeInteger(1, Integer.toUnsignedLong(loginNumber ^ previousLoginNumber));
+        header |= writeInteger(2, queuedUs ^ previousQueuedUs);
+        header |= writeInteger(3, encodeZigzag(requestId - previousRequestId - 1));
+        header |= writeInteger(4, encodeZigzag(latestId - previousLatestId));
+        header |= writeInteger(5, encodeZigzag(getLong(PackedOrders.FIRST_ORDER_ID) - targetBaseId));
+        header |= writeInteger(6, getLong(PackedOrders.SYMBOL));
+        header |= writeInteger(7, Integer.toUnsignedLong(getInt(PackedOrders.PRICE)));
+        header |= writeInteger(8, Integer.toUnsignedLong(getInt(PackedOrders.QUANTITY)));
+        output.putInt(headerOffset, (int) header, LITTLE_ENDIAN);
+        output.putByte(headerOffset + Integer.BYTES, (byte) (header >>> Integer.SIZE));
+
+        previousSession = session;
+        previousLoginNumber = loginNumber;
+        previousQueuedUs = queuedUs;
+        previousRequestId = requestId;
+        previousLatestId = latestId;
+    }
+
+    /** Appends {@code value}, and returns its length code at the header position of integer number {@code index}. */
+    private long writeInteger(int index, long value) {
+        int byteCount = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value)) / Byte.SIZE;
+        int code = byteCount - (byteCount >>> PackedOrders.CODE_BITS);
+        output.putLong(length, value, LITTLE_ENDIAN);
+        length += PackedOrders.getByteCount(code);
+        return (long) code << (index * PackedOrders.CODE_BITS);
+    }
+
+    private long getUnsignedByte(int offset) {
+        return Byte.toUnsignedLong(order.getByte(offset));
+    }
+
+    private int getInt(int offset) {
+        return order.getInt(offset, LITTLE_ENDIAN);
+    }
+
+    private long getLong(int offset) {
+        return order.getLong(offset, LITTLE_ENDIAN);
+    }
+
+    private static long encodeZigzag(long value) {
+        return (value << 1) ^ (value >> (Long.SIZE - 1));
+    }
+}
