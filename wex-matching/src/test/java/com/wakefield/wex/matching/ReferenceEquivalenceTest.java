@@ -1,6 +1,5 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.OrderPacker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.reference.ReferenceBook;
@@ -8,6 +7,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.OrderPacker;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.Side;

@@ -21,7 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 class PackedOrdersTest {
     private static final String STORED_FRAME = "4300002d4a3e70492a2c0101286848c58ea2c0f131e0220241434d4568be15c8008008"
- + "18001358598ab85412802b0103a113065c4703e521020742524b2e419cf9e803";
+            + "18001358598ab85412802b0103a113065c4703e521020742524b2e419cf9e803";
 
     private final OrderPacker packer = new OrderPacker();
 
@@ -88,18 +88,42 @@ class PackedOrdersTest {
     private static List<UnsafeBuffer> createTypicalOrders() {
         OrderInputEncoder input = new OrderInputEncoder();
         UnsafeBuffer enter = Frame.allocate(input);
-        input.session(300).loginNumber(1).queuedUs(40).request()
-                .requestId(1_799_434_690_829_132_853L).orderId(70_000).symbol(Symbols.encode("ACME"))
-                .price(1_425_000).quantity(200).action(Action.ENTER).side(Side.SELL).timeInForce(TimeInForce.IOC)
+        input.session(300)
+                .loginNumber(1)
+                .queuedUs(40)
+                .request()
+                .requestId(1_799_434_690_829_132_853L)
+                .orderId(70_000)
+                .symbol(Symbols.encode("ACME"))
+                .price(1_425_000)
+                .quantity(200)
+                .action(Action.ENTER)
+                .side(Side.SELL)
+                .timeInForce(TimeInForce.IOC)
                 .flags((short) 5);
         UnsafeBuffer cancel = Frame.allocate(input);
-        input.session(300).loginNumber(1).queuedUs(40).highestSentOrderId(70_000).request()
-                .requestId(1_799_434_690_829_132_854L).firstOrderId(69_990).symbol(Symbols.encode("XY"))
+        input.session(300)
+                .loginNumber(1)
+                .queuedUs(40)
+                .highestSentOrderId(70_000)
+                .request()
+                .requestId(1_799_434_690_829_132_854L)
+                .firstOrderId(69_990)
+                .symbol(Symbols.encode("XY"))
                 .action(Action.CANCEL);
         UnsafeBuffer replace = Frame.allocate(input);
-        input.session(7).loginNumber(2).queuedUs(5_001).expired(BooleanType.TRUE).request()
-                .requestId(1_799_434_690_856_636_986L).orderId(125).firstOrderId(121).symbol(Symbols.encode("BRK.A"))
-                .price(63_900).quantity(1_000).action(Action.REPLACE);
+        input.session(7)
+                .loginNumber(2)
+                .queuedUs(5_001)
+                .expired(BooleanType.TRUE)
+                .request()
+                .requestId(1_799_434_690_856_636_986L)
+                .orderId(125)
+                .firstOrderId(121)
+                .symbol(Symbols.encode("BRK.A"))
+                .price(63_900)
+                .quantity(1_000)
+                .action(Action.REPLACE);
         return List.of(enter, cancel, replace);
     }
 
@@ -138,7 +162,8 @@ class PackedOrdersTest {
 
     /** The entry's buffer ends with its payload, so a read past the last frame fails. */
     private static List<String> readEntry(String payloadHex) {
-        UnsafeBuffer entry = new UnsafeBuffer(HexFormat.of().parseHex("00".repeat(LogRecord.HEADER_LENGTH) + payloadHex));
+        UnsafeBuffer entry =
+                new UnsafeBuffer(HexFormat.of().parseHex("00".repeat(LogRecord.HEADER_LENGTH) + payloadHex));
         entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity(), LITTLE_ENDIAN);
         entry.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
         List<String> inputs = new ArrayList<>();
@@ -147,7 +172,9 @@ class PackedOrdersTest {
     }
 
     private static List<String> formatHex(List<UnsafeBuffer> frames) {
-        return frames.stream().map(frame -> formatHex(new Frame().wrap(frame, 0))).toList();
+        return frames.stream()
+                .map(frame -> formatHex(new Frame().wrap(frame, 0)))
+                .toList();
     }
 
     private static String formatHex(Frame frame) {

@@ -1,11 +1,11 @@
 package com.wakefield.wex.benchmarks.matcher;
 
-import com.wakefield.wex.protocol.OrderPacker;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.OrderPacker;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
