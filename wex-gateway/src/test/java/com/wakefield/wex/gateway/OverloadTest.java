@@ -8,11 +8,15 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.gateway.TestMember.Received;
 import com.wakefield.wex.partition.ReplicaNode;
-import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.LogCursor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -82,17 +86,17 @@ class OverloadTest {
         Replica<?> primary = ((ReplicaNode) exchange.getNode(slowNode)).getReplica();
 
         isMatcherRunning.set(false);
-        long maxLagBytes = 0;
+        long maxLagCount = 0;
         for (int orderId = 1; orderId <= 50_000; orderId++) {
             member.enter(orderId, ACME, Side.BUY, 1);
             if (orderId % 500 == 0) {
                 exchange.runForMs(1);
-                maxLagBytes = Math.max(maxLagBytes, primary.getSavedPosition() - primary.getAppliedPosition());
+                maxLagCount = Math.max(maxLagCount, countUnappliedOrders(primary));
             }
         }
         exchange.waitForAnswers(member);
 
-        assertThat(maxLagBytes / Requests.INPUT_FRAME_LENGTH).isBetween(2_500L, 8_192L);
+        assertThat(maxLagCount).isBetween(2_500L, 8_192L);
     }
 
     @Test
@@ -120,5 +124,25 @@ class OverloadTest {
     private void stopPartition() {
         exchange.getReplicas(0).forEach(replica -> exchange.getProcess(replica).crash());
         exchange.runForMs(10);
+    }
+
+    private static long countUnappliedOrders(Replica<?> replica) {
+        AtomicLong orderCount = new AtomicLong();
+        LogRecord entry = new LogRecord();
+        LogCursor cursor = replica.createJournalCursor(replica.getAppliedPosition(), (entries, firstOffset, length) -> {
+            for (int offset = firstOffset; offset < firstOffset + length; offset += entry.getLength()) {
+                entry.wrap(entries, offset)
+                        .forEachInput(
+                                new Frame(),
+                                (timestampNs, input) ->
+                                        orderCount.addAndGet(input.getType() == OrderInputDecoder.TEMPLATE_ID ? 1 : 0));
+            }
+        });
+        while (cursor.getPosition() < replica.getSavedPosition()) {
+            assertThat(cursor.poll(replica.getSavedPosition()))
+                    .as("cached length")
+                    .isPositive();
+        }
+        return orderCount.get();
     }
 }

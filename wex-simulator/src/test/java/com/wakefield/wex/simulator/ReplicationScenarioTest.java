@@ -387,7 +387,8 @@ class ReplicationScenarioTest extends ScriptedScenario {
         blockLinks(List.of(primary), backups);
         // One burst would fill the link's socket, which shrinks the gateway's window.
         for (int count = 1; count <= 6_000; count++) {
-            sendOrder(trader, Side.BUY);
+            // An order with an undefined side is not packed, so one window of them fills three batches.
+            sendOrder(trader, Side.NULL_VAL);
             if (count % 300 == 0) {
                 simulation.runFor(Duration.ofNanos(200_000));
             }
