@@ -32,6 +32,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 
 | Entry | Subject |
 |---|---|
+| [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |
 | [disk-writes](disk-writes.md) | Bytes written per message, and preallocated against sparse segments |
 | [segment-compression](segment-compression.md) | Compressing, recycling, repairing and archiving segments |
 | [data-identity](data-identity.md) | Telling whose data a disk holds, guarding truncation, and migrating data that has no identity |
