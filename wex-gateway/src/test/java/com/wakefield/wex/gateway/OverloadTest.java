@@ -15,6 +15,8 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogCursor;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -86,16 +88,18 @@ class OverloadTest {
         Replica<?> primary = ((ReplicaNode) exchange.getNode(slowNode)).getReplica();
 
         isMatcherRunning.set(false);
-        long maxLagCount = 0;
+        Set<Lag> lags = new LinkedHashSet<>();
         for (int orderId = 1; orderId <= 50_000; orderId++) {
             member.enter(orderId, ACME, Side.BUY, 1);
             if (orderId % 500 == 0) {
                 exchange.runForMs(1);
-                maxLagCount = Math.max(maxLagCount, countUnappliedOrders(primary));
+                lags.add(new Lag(primary.getAppliedPosition(), primary.getSavedPosition()));
             }
         }
         exchange.waitForAnswers(member);
 
+        long maxLagCount =
+                lags.stream().mapToLong(lag -> countOrders(primary, lag)).max().orElseThrow();
         assertThat(maxLagCount).isBetween(2_500L, 8_192L);
     }
 
@@ -126,10 +130,10 @@ class OverloadTest {
         exchange.runForMs(10);
     }
 
-    private static long countUnappliedOrders(Replica<?> replica) {
+    private long countOrders(Replica<?> replica, Lag lag) {
         AtomicLong orderCount = new AtomicLong();
         LogRecord entry = new LogRecord();
-        LogCursor cursor = replica.createJournalCursor(replica.getAppliedPosition(), (entries, firstOffset, length) -> {
+        LogCursor cursor = replica.createJournalCursor(lag.appliedPosition(), (entries, firstOffset, length) -> {
             for (int offset = firstOffset; offset < firstOffset + length; offset += entry.getLength()) {
                 entry.wrap(entries, offset)
                         .forEachInput(
@@ -138,11 +142,9 @@ class OverloadTest {
                                         orderCount.addAndGet(input.getType() == OrderInputDecoder.TEMPLATE_ID ? 1 : 0));
             }
         });
-        while (cursor.getPosition() < replica.getSavedPosition()) {
-            assertThat(cursor.poll(replica.getSavedPosition()))
-                    .as("cached length")
-                    .isPositive();
-        }
+        exchange.waitUntil(() -> cursor.poll(lag.savedPosition()) == 0 && cursor.getPosition() == lag.savedPosition());
         return orderCount.get();
     }
+
+    private record Lag(long appliedPosition, long savedPosition) {}
 }
