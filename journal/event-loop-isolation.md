@@ -13,7 +13,8 @@ Five separate faults had one shape: something outside a node's control could blo
 ## Short timers
 
 Java 17's selector takes whole milliseconds. Sleeping in short steps between polls would delay every socket by half a step, so a
-thread sleeps until the deadline and then wakes the selector. Waits that overrun by less than a tenth do without it.
+thread sleeps until the deadline and then wakes the selector. Only timers shorter than 10 ms, and write pacing, use it. At first
+any wait that would overrun by a tenth did, but the remainder of a long timer is usually short, so idle replicas woke 550 to 700 times a second.
 
 Period of a repeating 250 µs timer on an otherwise idle loop; medians of 4,000 periods, three alternated runs on a busy machine:
 

@@ -50,3 +50,19 @@ The cost of expensive orders is metered in the matcher. Feedback to gateways wou
 
 Under the default reply policy, one scripted scenario missed an `ACCEPTED` for 4 ms. The primary had delayed its acknowledgement by 1.9 ms to save a write, and the gateway then gave the
 silent backup its full 2 ms. An acknowledgement now states its delay, as in QUIC, and the backup's time counts from when the input was matched.
+
+## Crowded hosts
+
+The limit turns a host's scheduling delay into `BUSY`. A default cluster of 14 nodes on two virtual cores is saturated at any rate, because
+each message wakes a dozen threads. Single runs on such machines, which differ by a factor of two:
+
+| Two cores | First release | With the limit and synced journals |
+|---|---|---|
+| `wex demo`: busy | 0.1%, 0.6%, with a p99 of 70 and 473 ms | 68%, 70%; clean |
+| 2,000 messages/s: busy, and cancels' p50 | none; 1.8, 2.2 ms | 49%, 68%; 34, 83 ms |
+
+On eight cores, 40,000 messages/s had 0.5% to 34% busy synced, with a median of 3%, and 0.7% to 4% unsynced. A minimum interval between syncs
+(1, 2 or 4 ms; 16 pairs of runs) made no consistent difference, so the syncs' CPU time is not the cause.
+
+An idle cluster took 86% of a core there. Each gateway and FIX gateway woke every millisecond to detect pauses; now only one that can receive orders does.
+Why cancels are slower under saturation is open. One suspect is that late probes open detours and resend windows, which adds load.

@@ -99,7 +99,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
         // Parsing it at the first Logon would pause the event loop.
         requireNonNull(FixDictionary.INSTANCE);
-        loop.enablePauseDetection();
+        loop.enablePauseDetection(() -> server != null || port.getProxyCount() > 0);
         loop.addAgent(this::doWork);
     }
 

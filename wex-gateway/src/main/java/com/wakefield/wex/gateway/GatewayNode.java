@@ -73,7 +73,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         this.requestMeter = new RequestMeter(loop, config.getPartitionCount());
         this.isolationDetector = new IsolationDetector(loop, config, node, partitions, connections);
-        loop.enablePauseDetection();
+        loop.enablePauseDetection(() -> connections.getCount() > 0);
         this.drain = new ClientDrain(loop);
         this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoop implements AutoCloseable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(100);
+    private static final long MIN_ROUNDED_DELAY_NS = MILLISECONDS.toNanos(10);
     private static final long PAUSE_DETECTION_INTERVAL_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_WAKE_UP_DELAY_NS = MICROSECONDS.toNanos(500);
 
@@ -49,7 +50,11 @@ public final class EventLoop implements AutoCloseable {
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
-    private long maxSleepNs = MAX_WAIT_NS;
+    private @Nullable BooleanSupplier pauseDetectionCondition;
+
+    /** The latest deadline of any timer that is too short to be rounded to a whole millisecond. */
+    private long shortTimerDeadlineNs = Long.MIN_VALUE;
+
     private long pollStartNs;
     private long pollTimeoutNs;
 
@@ -81,13 +86,16 @@ public final class EventLoop implements AutoCloseable {
         return Math.min(workStartNs, previousPollNs + getSleptNs());
     }
 
-    /** Makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses no pause of over 1.5 ms. */
-    public void enablePauseDetection() {
-        maxSleepNs = PAUSE_DETECTION_INTERVAL_NS;
+    /**
+     * While {@code mayReceiveOrders} holds, makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses
+     * no pause of over 1.5 ms.
+     */
+    public void enablePauseDetection(BooleanSupplier mayReceiveOrders) {
+        pauseDetectionCondition = mayReceiveOrders;
     }
 
     boolean hasPauseDetection() {
-        return maxSleepNs == PAUSE_DETECTION_INTERVAL_NS;
+        return pauseDetectionCondition != null;
     }
 
     /**
@@ -195,7 +203,7 @@ public final class EventLoop implements AutoCloseable {
     public void runUntil(BooleanSupplier stopCondition, long spinNs) {
         long lastWorkNs = refreshTime();
         while (!stopCondition.getAsBoolean()) {
-            if (runOnce(nowNs - lastWorkNs <= spinNs ? 0 : maxSleepNs) > 0) {
+            if (runOnce(nowNs - lastWorkNs <= spinNs ? 0 : getMaxSleepNs()) > 0) {
                 lastWorkNs = nowNs;
             }
         }
@@ -268,6 +276,26 @@ public final class EventLoop implements AutoCloseable {
         }
     }
 
+    void onTimerScheduled(long deadlineNs) {
+        if (deadlineNs - nowNs < MIN_ROUNDED_DELAY_NS) {
+            shortTimerDeadlineNs = Math.max(shortTimerDeadlineNs, deadlineNs);
+        }
+    }
+
+    private long getMaxSleepNs() {
+        return pauseDetectionCondition != null && pauseDetectionCondition.getAsBoolean()
+                ? PAUSE_DETECTION_INTERVAL_NS
+                : MAX_WAIT_NS;
+    }
+
+    /** A wait of whole milliseconds costs the network one wake-up, and any other two. */
+    private long getTimeUntilDeadlineNs() {
+        long deadlineNs = getNextDeadlineNs();
+        long remainingNs = deadlineNs == Timer.NEVER ? MAX_WAIT_NS : Math.max(0, deadlineNs - nowNs);
+        boolean isForLongTimer = deadlineNs == getNextTimerDeadlineNs() && deadlineNs > shortTimerDeadlineNs;
+        return isForLongTimer ? remainingNs + Math.floorMod(-remainingNs, MILLISECONDS.toNanos(1)) : remainingNs;
+    }
+
     private long getNextTimerDeadlineNs() {
         Timer timer = timers.peek();
         return timer == null ? Timer.NEVER : timer.getQueuedDeadlineNs();
@@ -277,7 +305,7 @@ public final class EventLoop implements AutoCloseable {
         waiting = maxWaitNs > 0;
         previousPollNs = completePollNs;
         pollStartNs = refreshTime();
-        pollTimeoutNs = Math.max(0, Math.min(maxWaitNs, getNextDeadlineNs() - pollStartNs));
+        pollTimeoutNs = Math.min(maxWaitNs, getTimeUntilDeadlineNs());
         workStartNs = Long.MAX_VALUE;
         int readyCount = network.poll(pollTimeoutNs);
         waiting = false;

@@ -50,7 +50,7 @@ public final class Timer {
     void onDequeued(long nowNs) {
         queuedDeadlineNs = NEVER;
         if (deadlineNs > nowNs) {
-            setDeadline(deadlineNs);
+            enqueue();
         } else {
             setDeadline(intervalNs > 0 ? nowNs + intervalNs : NEVER);
             task.run();
@@ -59,11 +59,18 @@ public final class Timer {
 
     private void setDeadline(long newDeadlineNs) {
         deadlineNs = newDeadlineNs;
-        if (newDeadlineNs < queuedDeadlineNs) {
+        if (newDeadlineNs != NEVER) {
+            loop.onTimerScheduled(newDeadlineNs);
+            enqueue();
+        }
+    }
+
+    private void enqueue() {
+        if (deadlineNs < queuedDeadlineNs) {
             if (queuedDeadlineNs != NEVER) {
                 queue.remove(this);
             }
-            queuedDeadlineNs = newDeadlineNs;
+            queuedDeadlineNs = deadlineNs;
             queue.add(this);
         }
     }

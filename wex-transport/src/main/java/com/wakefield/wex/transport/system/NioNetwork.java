@@ -19,9 +19,6 @@ import org.agrona.CloseHelper;
 /** TCP through a {@link Selector}. */
 final class NioNetwork implements Network {
     private static final long NANOS_PER_MILLI = 1_000_000;
-    /** A wait may overrun by a tenth, which spares all but the short ones the {@link WakeUpTimer}. */
-    private static final int TIMEOUT_TO_SLACK_RATIO = 10;
-
     /** Linux ends a thread's sleep this much late by default, so a shorter wait polls instead. */
     private static final long TIMER_SLACK_NS = 50_000;
 
@@ -110,7 +107,7 @@ final class NioNetwork implements Network {
 
     private int selectWithin(long timeoutNs) throws IOException {
         long timeoutMs = (timeoutNs - 1) / NANOS_PER_MILLI + 1;
-        if (timeoutMs * NANOS_PER_MILLI - timeoutNs <= timeoutNs / TIMEOUT_TO_SLACK_RATIO) {
+        if (timeoutMs * NANOS_PER_MILLI - timeoutNs <= TIMER_SLACK_NS) {
             return selector.select(NioNetwork::dispatchKey, timeoutMs);
         }
         wakeUpTimer.schedule(timeoutNs - TIMER_SLACK_NS);
