@@ -14,7 +14,7 @@ journal with the cluster file once a replica began to serve, which is after the 
 | A hash of `cluster.secret` | The secret may be changed, which would make all data foreign |
 | A random ID and a day counter in the cluster file | Chosen |
 
-Release 0.1.0 has neither, and its hosts upgrade without talking to each other. So a file of version 1 gets an ID derived from the secret, and the
+The first release has neither, and its hosts upgrade without talking to each other. So a file of version 1 gets an ID derived from the secret, and the
 number of days since 1970 as its counter, written once. A journal of that release gets its counter from its own date in the same way, and then
 needs no rule of its own. A new cluster starts at 1, so any such journal looks like a later day and is refused.
 

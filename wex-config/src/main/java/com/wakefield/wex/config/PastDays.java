@@ -15,7 +15,7 @@ public final class PastDays {
 
     private PastDays() {}
 
-    /** A directory has a marker, which a copy keeps. One of release 0.1.0 is recognized by its location. */
+    /** A directory has a marker, which a copy keeps. One of the first release is recognized by its location. */
     public static boolean isPastDay(Path directory) {
         if (Files.exists(directory.resolve(MARKER_FILE_NAME))) {
             return true;

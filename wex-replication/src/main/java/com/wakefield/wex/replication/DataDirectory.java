@@ -25,7 +25,7 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
 
     /**
      * Returns the identity of a replica's data: from its file, else from a segment, else from the journal's inputs.
-     * Those name no cluster, so data of release 0.1.0 is attributed to {@code clusterId}.
+     * Those name no cluster, so data of the first release is attributed to {@code clusterId}.
      */
     public static Optional<DataIdentity> findIdentity(
             Disk disk, LogSizes sizes, long clusterId, JournalOrigin.Reader originReader) {
@@ -92,7 +92,7 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
 
     /**
      * Writes {@code identity} to a replica's directory and to its segments where it is missing, which migrates data of
-     * release 0.1.0.
+     * the first release.
      *
      * @throws ForeignDataException if one of them has another identity
      */
@@ -114,7 +114,8 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
     }
 
     /**
-     * Moving such data aside on all three replicas would begin the day again, since release 0.1.0 has no start record.
+     * Moving such data aside on all three replicas would begin the day again, since the first release has no start
+     * record.
      */
     private void requireNoDamagedVersion1Journal() {
         if (!directory.exists(IdentityFile.NAME)

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * What a journal's own inputs say that it belongs to. That is all the identity that data of release 0.1.0 has.
+ * What a journal's own inputs say that it belongs to. That is all the identity that data of the first release has.
  *
  * @param tradingDay YYYYMMDD, or 0 until the day has started
  */

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * MigrationIT opens data that release 0.1.0 really wrote. These tests imitate its layout, to cut the power at each
+ * MigrationIT opens data that the first release really wrote. These tests imitate its layout, to cut the power at each
  * step.
  */
 class MigrationTest {

@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Opens a cluster directory that release 0.1.0 wrote; see create-fixture.sh. */
+/** Opens a cluster directory that the first release wrote; see create-fixture.sh. */
 class MigrationIT extends SystemTestBase {
-    private static final Path FIXTURE = Path.of("src/test/fixtures/release-0.1.0.tar.zst");
+    private static final Path FIXTURE = Path.of("src/test/fixtures/first-release.tar.zst");
     private static final String PAST_DAY = "D/days/20270108";
 
     @Test

@@ -22,7 +22,7 @@ public final class IdentityFile {
     private static final Pattern FIELDS =
             Pattern.compile("cluster_id = (\\w{16})\nday_counter = (\\d+)\ntrading_day = (\\d+)\nowner = (\\S+)\n");
 
-    /** Release 0.1.0 stops before it opens any data unless this file holds a number. */
+    /** The first release stops before it opens any data unless this file holds a number. */
     private static final String RELEASE_GUARD_NAME = "trading-day";
 
     private IdentityFile() {}
@@ -47,11 +47,14 @@ public final class IdentityFile {
     }
 
     /**
-     * Keeps release 0.1.0, which would take newer formats for damage and overwrite them, from starting on {@code disk}.
+     * Keeps the first release, which would take newer formats for damage and overwrite them, from starting on
+     * {@code disk}.
      */
     public static void writeReleaseGuard(Disk disk) {
         replaceText(
-                disk, RELEASE_GUARD_NAME, "This directory needs a release after 0.1.0. See the file " + NAME + ".\n");
+                disk,
+                RELEASE_GUARD_NAME,
+                "This directory needs a later release than the first. See the file " + NAME + ".\n");
     }
 
     private static DataIdentity parseFields(Matcher fields) {

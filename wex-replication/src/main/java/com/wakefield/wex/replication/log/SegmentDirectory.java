@@ -77,7 +77,7 @@ final class SegmentDirectory {
         return disk;
     }
 
-    /** Returns nothing for a directory of release 0.1.0. */
+    /** Returns nothing for a directory of the first release. */
     Optional<DataIdentity> findIdentity() {
         return identity;
     }

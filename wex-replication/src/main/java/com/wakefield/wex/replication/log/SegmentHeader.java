@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 /**
  * The start of a raw segment file. It fills a page, so that the log's bytes stay aligned, but uses only the first
  * sector, so that writing it is atomic. It does not depend on the segment's position, so a file can be recycled as it
- * is. The raw segments of release 0.1.0 have no header. All fields are little-endian.
+ * is. The raw segments of the first release have no header. All fields are little-endian.
  *
  * <pre>
  * offset  size  field

@@ -77,7 +77,7 @@ public final class SegmentIdentities {
         }
     }
 
-    /** Replaces each raw segment of release 0.1.0 atomically with a copy that has a header. */
+    /** Replaces each raw segment of the first release atomically with a copy that has a header. */
     public void insertHeaders(DataIdentity identity) {
         for (String name : listSegmentsWithoutHeader()) {
             LOG.info("adding a header to {}", name);
