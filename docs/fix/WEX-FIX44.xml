@@ -736,9 +736,7 @@
     <field number="122" name="OrigSendingTime" type="UTCTIMESTAMP"/>
     <field number="123" name="GapFillFlag" type="BOOLEAN"/>
     <field number="126" name="ExpireTime" type="UTCTIMESTAMP"/>
-    <field number="128" name="DeliverToCompID" type="STRING" refusedValues="*">
-      <value enum="WEX" description="THIS_EXCHANGE"/>
-    </field>
+    <field number="128" name="DeliverToCompID" type="STRING"/>
     <field number="129" name="DeliverToSubID" type="STRING"/>
     <field number="140" name="PrevClosePx" type="PRICE"/>
     <field number="141" name="ResetSeqNumFlag" type="BOOLEAN"/>

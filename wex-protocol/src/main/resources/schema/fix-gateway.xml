@@ -112,7 +112,7 @@
     <field name="rejectReason" id="6" type="uint8" description="1 in a Logout that refuses a Logon."/>
     <field name="resetSeqNum" id="7" type="BooleanType"/>
     <field name="refMsgType" id="8" type="FixMsgType"/>
-    <field name="text" id="9" type="FixText" description="TestReqID in a Heartbeat or TestRequest."/>
+    <field name="text" id="9" type="FixText" description="TestReqID in a Heartbeat or TestRequest. A reject's route comes first."/>
   </sbe:message>
 
   <sbe:message name="FixOrderMessage" id="211" description="A sent execution report, cancel reject or mass cancel report.">

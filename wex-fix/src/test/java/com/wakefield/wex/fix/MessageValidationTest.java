@@ -1,5 +1,8 @@
 package com.wakefield.wex.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +115,29 @@ class MessageValidationTest {
 
         exchange.logOn("fix-2").enterOrder("11=A");
         member.enterOrder("11=A");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "35=1|115=FIRM|116=a=b|144=NYC, 35=3|128=FIRM|129=a=b|145=NYC|58=tag 112 is missing",
+        "35=1|128=FIRM|129=desk|145=NYC, 35=3|115=FIRM|116=desk|144=NYC",
+        "35=1|50=trader|142=NYC, 35=3|57=trader|143=NYC",
+        "35=0|115=FIRM|116=, 35=3|128=FIRM|371=116|373=4",
+        "35=8|115=FIRM|57=desk, 35=j|128=FIRM|50=desk"
+    })
+    void shouldReverseTheRouteInARejectAndInItsResend(String message, String expectedReply) {
+        member.send(message);
+        member.expectMessage(expectedReply);
+
+        member.send("35=2|7=2|16=2");
+        member.expectMessage("43=Y|" + expectedReply);
+    }
+
+    @Test
+    void shouldOmitARoutingFieldThatIsTooLongToStore() {
+        member.send("35=1|115=FIRM|116=" + "x".repeat(200));
+
+        assertThat(member.expectMessage("35=3|128=FIRM")).doesNotContainKey(FIX44Tags.DeliverToSubID);
     }
 
     @Test

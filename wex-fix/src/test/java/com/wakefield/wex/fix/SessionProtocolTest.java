@@ -112,6 +112,20 @@ class SessionProtocolTest {
     }
 
     @Test
+    void shouldNotProbeAConnectionThatSendsAMessageAfterADuplicateLogon() {
+        TestInitiator first = exchange.logOn("fix-1");
+        TestInitiator second = exchange.connect("fix-1");
+        second.sendLogon("");
+        second.expectDisconnectWithoutMessage();
+
+        first.send("35=0");
+        exchange.runForMs(3_000);
+
+        first.expectSilence();
+        first.enterOrder("11=A");
+    }
+
+    @Test
     void shouldResendReportsFromWhileTheMemberWasAwayAndFillTheGapsBetween() {
         TestInitiator member = exchange.logOn("fix-1");
         member.enterOrder("11=A");
@@ -167,13 +181,12 @@ class SessionProtocolTest {
     }
 
     @Test
-    void shouldRequestAGapAgainWhenABusyMemberHasSwappedTwoResentMessages() {
+    void shouldRequestAGapAgainWhenAResentMessageIsMissing() {
         TestInitiator member = exchange.logOn("fix-1");
-        member.nextSeqNum = 3;
-        member.sendOrder("11=B");
+        member.nextSeqNum = 4;
+        member.send("35=0");
         member.expectMessage("35=2|7=2|16=0");
 
-        member.resend(3, TestInitiator.formatOrder("11=B"));
         member.resend(2, TestInitiator.formatOrder("11=A"));
         member.expectMessage("150=0|11=A");
         member.sendOrder("11=C");

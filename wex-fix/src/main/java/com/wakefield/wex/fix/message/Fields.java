@@ -27,6 +27,8 @@ public final class Fields {
     // A field's index plus one. Searching the message for each tag would cost more than parsing it.
     private final short[] ordinalsByTag = new short[DICTIONARY.getTagLimit()];
     private FieldValue[] values = {};
+    private int bodyStart;
+    private int bodyEnd;
     private int count;
     private int malformedDataTag;
 
@@ -40,12 +42,24 @@ public final class Fields {
      */
     boolean parse(int start, int end) {
         clear();
+        bodyStart = start;
+        bodyEnd = end;
         int offset = start;
         while (offset < end && offset >= 0) {
             offset = parseField(offset, end);
         }
         // The bytes after a data field with a wrong length need not be fields, and such a message gets a Reject.
         return (offset == end || malformedDataTag != 0) && count > 0 && values[0].getTag() == FIX44Tags.MsgType;
+    }
+
+    /** Returns the bytes that {@link MessageReader#parseBody} turns into these fields again. */
+    public byte[] copyBody() {
+        return Arrays.copyOfRange(bytes, bodyStart, bodyEnd);
+    }
+
+    /** Returns whether {@code tag} appears once, with a value. */
+    boolean hasSingleValue(int tag) {
+        return ordinalsByTag[tag] > ABSENT && !values[ordinalsByTag[tag] - 1].isEmpty();
     }
 
     int getCount() {

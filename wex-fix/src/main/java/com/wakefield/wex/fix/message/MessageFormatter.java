@@ -86,10 +86,12 @@ public final class MessageFormatter {
                 writer.addInteger(FIX44Tags.EndSeqNo, 0);
             }
             case FIX44MsgTypes.Reject -> {
+                String cause = ReverseRoute.addRoute(text, writer);
                 writer.addInteger(FIX44Tags.RefTagID, sessionMessage.refTagId());
-                addRejectBody(FIX44Tags.SessionRejectReason, text);
+                addRejectBody(FIX44Tags.SessionRejectReason, cause);
             }
-            case FIX44MsgTypes.BusinessMessageReject -> addRejectBody(FIX44Tags.BusinessRejectReason, text);
+            case FIX44MsgTypes.BusinessMessageReject ->
+                addRejectBody(FIX44Tags.BusinessRejectReason, ReverseRoute.addRoute(text, writer));
             case FIX44MsgTypes.News -> {
                 addText(FIX44Tags.Headline, text);
                 writer.addInteger(FIX44Tags.NoLinesOfText, 1);

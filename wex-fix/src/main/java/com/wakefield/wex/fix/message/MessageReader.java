@@ -60,6 +60,13 @@ public final class MessageReader {
         }
     }
 
+    /** Parses a result of {@link Fields#copyBody}. This overwrites the fields of the previous message. */
+    public Fields parseBody(byte[] body) {
+        System.arraycopy(body, 0, bytes, 0, body.length);
+        fields.parse(0, body.length);
+        return fields;
+    }
+
     private int findMessageEnd(ByteBuffer input) {
         int offset = input.position();
         for (int index = 0; index < MessageWriter.PREFIX.length; index++, offset++) {

@@ -90,6 +90,9 @@ public final class MessageValidator {
             refuse(rule);
         } else if (!field.supportedValues().isEmpty()) {
             checkEnumeration(rule, value);
+        } else if (field.tag() == FIX44Tags.DeliverToCompID && !value.contentEquals(MessageWriter.EXCHANGE_COMP_ID)) {
+            // An enumeration in the dictionary would make engines refuse the reversed route of a reject.
+            refuse(rule);
         }
         return index + 1;
     }

@@ -46,24 +46,24 @@ public final class SessionMessages {
         return toFrame(startMessage(FIX44MsgTypes.ResendRequest, "").refSeqNum(beginSeqNum));
     }
 
-    public static Frame createReject(long refSeqNum, CharSequence refMsgType, InvalidFieldException cause) {
+    public static Frame createReject(long refSeqNum, Fields rejected, InvalidFieldException cause) {
         String text = String.valueOf(cause.getMessage());
-        return toFrame(startReject(FIX44MsgTypes.Reject, refSeqNum, refMsgType, text)
+        return toFrame(startReject(FIX44MsgTypes.Reject, refSeqNum, rejected, text)
                 .refTagId(cause.getTag())
                 .rejectReason((short) cause.getSessionRejectReason()));
     }
 
-    public static Frame createBusinessReject(long refSeqNum, CharSequence refMsgType, int reason, String text) {
-        return toFrame(startReject(FIX44MsgTypes.BusinessMessageReject, refSeqNum, refMsgType, text)
+    public static Frame createBusinessReject(long refSeqNum, Fields rejected, int reason, String text) {
+        return toFrame(startReject(FIX44MsgTypes.BusinessMessageReject, refSeqNum, rejected, text)
                 .rejectReason((short) reason));
     }
 
-    private static FixSessionMessageEncoder startReject(
-            char msgType, long refSeqNum, CharSequence refMsgType, String text) {
-        return startMessage(msgType, text)
+    private static FixSessionMessageEncoder startReject(char msgType, long refSeqNum, Fields rejected, String text) {
+        return startMessage(msgType, ReverseRoute.encodeRoute(rejected) + text)
                 .refSeqNum(refSeqNum)
                 .refMsgType(truncate(
-                        refMsgType.toString().replace('\0', '?'), FixSessionMessageEncoder.refMsgTypeLength()));
+                        rejected.getMsgTypeText().toString().replace('\0', '?'),
+                        FixSessionMessageEncoder.refMsgTypeLength()));
     }
 
     private static FixSessionMessageEncoder startMessage(char msgType, String text) {

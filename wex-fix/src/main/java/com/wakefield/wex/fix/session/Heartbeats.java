@@ -13,6 +13,10 @@ import java.util.function.Consumer;
 final class Heartbeats {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(200);
     private static final long PROBE_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    /** Any message shows that the member is there, so a probe is sent only after this much silence. */
+    private static final long PROBE_DELAY_NS = MILLISECONDS.toNanos(400);
+
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     /** A member may be late by this fraction of the interval, for its transmission time. */
@@ -26,6 +30,7 @@ final class Heartbeats {
     private long intervalNs;
     private long lastReceivedNs;
     private long lastHeartbeatNs;
+    private long probeDeadlineNs = NO_DEADLINE;
     private long replyDeadlineNs = NO_DEADLINE;
 
     Heartbeats(EventLoop loop, ActiveSession session, MessageSender sender, Consumer<String> onTimeout) {
@@ -49,16 +54,21 @@ final class Heartbeats {
 
     void onReceive() {
         lastReceivedNs = loop.getNowNs();
+        probeDeadlineNs = NO_DEADLINE;
         replyDeadlineNs = NO_DEADLINE;
     }
 
-    /** Sends a TestRequest with a short timeout. */
+    /** Sends a TestRequest with a short timeout, unless a message arrives first. */
     void probeMember() {
-        sendTestRequest(PROBE_TIMEOUT_NS);
+        probeDeadlineNs = Math.min(probeDeadlineNs, loop.getNowNs() + PROBE_DELAY_NS);
     }
 
     private void checkDeadlines() {
         long nowNs = loop.getNowNs();
+        if (nowNs >= probeDeadlineNs) {
+            probeDeadlineNs = NO_DEADLINE;
+            sendTestRequest(PROBE_TIMEOUT_NS);
+        }
         if (nowNs >= replyDeadlineNs) {
             onTimeout.accept("no reply to a TestRequest");
         } else if (intervalNs > 0) {

@@ -13,6 +13,7 @@ import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -24,6 +25,9 @@ final class SessionProtocol {
 
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(10);
 
+    /** An engine resends its messages back to back. */
+    private static final long RESENT_ORDER_TIMEOUT_NS = MILLISECONDS.toNanos(100);
+
     private final SessionServer server;
     private final EventLoop loop;
     private final ActiveSession session;
@@ -33,9 +37,13 @@ final class SessionProtocol {
     private final Heartbeats heartbeats;
     private final DeliveryProbe deliveryProbe;
     private final Timer readTimer;
+    private final Timer resendTimer;
     private final InboundGap gap = new InboundGap();
+    private final InboundQueue queue = new InboundQueue();
+    private long awaitedSeqNum;
     private long logonSeqNum;
     private long logonTimeMs;
+    private long arrivalNs;
     private long batchArrivalNs;
     private int batchIndex;
     private boolean loggingOut;
@@ -50,6 +58,7 @@ final class SessionProtocol {
         this.heartbeats = new Heartbeats(loop, session, sender, this::logOut);
         this.deliveryProbe = new DeliveryProbe(server, session, sender);
         this.readTimer = loop.createTimer(this::updateReading);
+        this.resendTimer = loop.createTimer(() -> processQueuedMessages(false));
         session.attach(this);
     }
 
@@ -63,8 +72,10 @@ final class SessionProtocol {
         if (isInSequence) {
             session.setNextInboundSeqNum(logon.msgSeqNum() + 1);
             gap.clear();
+            queue.clear();
         } else {
-            gap.onDroppedMessage(logon.msgSeqNum(), false, loop.getNowNs());
+            queue.add(logon.msgSeqNum(), null, false, 0);
+            gap.onEarlyMessage(logon.msgSeqNum(), false, loop.getNowNs());
         }
         sender.setNextExpectedSeqNum(logon.nextExpectedSeqNum());
         session.sendLogon(logon);
@@ -79,15 +90,9 @@ final class SessionProtocol {
         if (loggingOut) {
             return;
         }
-        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 0, Headers.MAX_SEQ_NUM);
-        try {
-            sequenceMessage(fields, msgSeqNum);
-        } catch (InvalidFieldException e) {
-            server.getCounters().sessionRejectCount++;
-            session.send(SessionMessages.createReject(msgSeqNum, fields.getMsgTypeText(), e));
-            if (Headers.endsSession(e)) {
-                logOut(String.valueOf(e.getMessage()));
-            }
+        receiveMessage(fields, transport.getArrivalNs());
+        if (!queue.isEmpty()) {
+            processQueuedMessages(true);
         }
         requestMissingMessages();
         updateReading();
@@ -125,7 +130,52 @@ final class SessionProtocol {
         heartbeats.stop();
         deliveryProbe.stop();
         readTimer.cancel();
+        resendTimer.cancel();
         session.detach();
+    }
+
+    private void receiveMessage(Fields fields, long messageArrivalNs) {
+        arrivalNs = messageArrivalNs;
+        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 0, Headers.MAX_SEQ_NUM);
+        try {
+            sequenceMessage(fields, msgSeqNum);
+        } catch (InvalidFieldException e) {
+            server.getCounters().sessionRejectCount++;
+            session.send(SessionMessages.createReject(msgSeqNum, fields, e));
+            if (Headers.endsSession(e)) {
+                logOut(String.valueOf(e.getMessage()));
+            }
+        } catch (ProtocolException e) {
+            logOut(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * Processes the queued messages that are now in sequence. With {@code awaitsResend}, it stops at an order that has
+     * expired in the queue, because the member is about to resend that.
+     */
+    private void processQueuedMessages(boolean awaitsResend) {
+        while (!loggingOut && !transport.isClosed()) {
+            InboundQueue.Message message = queue.advanceTo(session.getNextInboundSeqNum());
+            if (message == null) {
+                return;
+            }
+            if (awaitsResend
+                    && message.isOrder()
+                    && loop.getNowNs() - message.arrivalNs() > QueueDelayController.MAX_QUEUED_NS) {
+                if (awaitedSeqNum != message.seqNum() || !resendTimer.isScheduled()) {
+                    awaitedSeqNum = message.seqNum();
+                    resendTimer.schedule(RESENT_ORDER_TIMEOUT_NS);
+                }
+                return;
+            }
+            if (message.body() == null) {
+                session.setNextInboundSeqNum(message.seqNum() + 1);
+                session.send(null);
+            } else {
+                receiveMessage(server.getReader().parseBody(message.body()), message.arrivalNs());
+            }
+        }
     }
 
     private void sequenceMessage(Fields fields, long msgSeqNum) {
@@ -143,15 +193,19 @@ final class SessionProtocol {
             session.setNextInboundSeqNum(msgSeqNum + 1);
             processMessage(msgType, fields, msgSeqNum);
         } else if (msgSeqNum > expectedSeqNum) {
-            gap.onDroppedMessage(msgSeqNum, msgType == FIX44MsgTypes.Heartbeat, loop.getNowNs());
-            // These are never resent, and both ends would wait for each other if a ResendRequest were dropped.
-            if (msgType == FIX44MsgTypes.ResendRequest
-                    || msgType == FIX44MsgTypes.Logout
-                    || msgType == FIX44MsgTypes.TestRequest) {
+            gap.onEarlyMessage(msgSeqNum, msgType == FIX44MsgTypes.Heartbeat, loop.getNowNs());
+            // Both ends would wait for each other if a ResendRequest waited for the gap to close.
+            boolean isUrgent = msgType == FIX44MsgTypes.ResendRequest || msgType == FIX44MsgTypes.Logout;
+            queue.add(msgSeqNum, isUrgent ? null : fields, RequestParser.isOrder(msgType), arrivalNs);
+            if (isUrgent) {
                 processMessage(msgType, fields, msgSeqNum);
             }
         } else if (fields.isSet(FIX44Tags.PossDupFlag)) {
             checkHeader(fields);
+        } else if (msgType == FIX44MsgTypes.ResendRequest) {
+            // An engine that has lost its sequence numbers can still recover its reports. Its next message ends the
+            // session.
+            processMessage(msgType, fields, msgSeqNum);
         } else {
             throw Headers.createSeqNumException(msgSeqNum, expectedSeqNum);
         }
@@ -205,15 +259,12 @@ final class SessionProtocol {
         if (!RequestParser.isRequest(msgType)) {
             session.send(SessionMessages.createBusinessReject(
                     msgSeqNum,
-                    fields.getMsgTypeText(),
+                    fields,
                     BusinessRejectReasonValues.UnsupportedMessageType,
                     "the supported application messages are D, F, G, H and q"));
         } else if (!account.protocol().isTrading()) {
             session.send(SessionMessages.createBusinessReject(
-                    msgSeqNum,
-                    fields.getMsgTypeText(),
-                    BusinessRejectReasonValues.NotAuthorized,
-                    "a drop copy may not send requests"));
+                    msgSeqNum, fields, BusinessRejectReasonValues.NotAuthorized, "a drop copy may not send requests"));
         } else {
             journalRequest(fields, msgSeqNum, refusedTag);
         }
@@ -233,13 +284,13 @@ final class SessionProtocol {
         server.getCounters().localBusyCount += busy ? 1 : 0;
         DirectBuffer input = server.getRequestParser().parse(fields, account.session(), refusedTag, busy, logonTimeMs);
         server.getInputs().appendInput(input);
-        server.getAdmission().onRequestAppended(transport.getArrivalNs());
+        server.getAdmission().onRequestAppended(arrivalNs);
     }
 
     private boolean refusesOrder(Fields fields, long msgSeqNum) {
         return precedesLogon(fields, msgSeqNum)
                 || !session.getLink().isLoggedIn()
-                || server.getAdmission().refusesOrder(transport.getArrivalNs(), batchIndex);
+                || server.getAdmission().refusesOrder(arrivalNs, batchIndex);
     }
 
     /** Such a message was lost with an earlier connection, perhaps in a node that has failed. */
