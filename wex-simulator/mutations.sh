@@ -52,7 +52,8 @@ define_mutation count-an-unwritten-copy JournalSyncer \
         writeIfUnsynced();' 'openPayloadLength = 0;'
 
 # Elections and recovery
-define_mutation vote-while-recovering Election \
+test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused \
+  define_mutation vote-while-recovering Election \
   '|| !state.isRecovering())' '|| true)'
 define_mutation vote-for-a-shorter-journal Election \
   '&& compareJournals(request) >= 0' ''
@@ -67,7 +68,8 @@ define_mutation trust-the-disk-at-start ReplicaState \
   'role = ReplicaRole.RECOVERING;' 'role = ReplicaRole.BACKUP;'
 define_mutation recover-before-catching-up BackupRole \
   'recoveryPosition = candidate' 'recoveryPosition = 0 * candidate'
-define_mutation recover-from-one-answer BackupRole \
+test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
+  define_mutation recover-from-one-answer BackupRole \
   '!isEpochConfirmed()' 'false'
 define_mutation never-step-down PrimaryRole \
   'stepDown("no backup is reachable");' ''
