@@ -206,7 +206,7 @@ A reading of these for lost data and wrong answers found none.
 
 ## Fourth review
 
-This covers the changes to existing tests and checks since d91f78b.
+This covers the changes to existing tests and checks between d91f78b and dfebec44.
 
 | Change | Verdict |
 |---|---|
@@ -215,13 +215,14 @@ This covers the changes to existing tests and checks since d91f78b.
 | `SlowNetworkTest` sent 2,500 orders instead of 40,000 | Weaker. Restored |
 | Permanent cuts replaced half of the simulator's lasting failures | Weaker. Restored, beside the cuts |
 | No test read an older history, or required an alert's series to be exported | Weaker. Both restored |
-| The checker accepts any larger OrderQty for a FIX replace that closes its order | Weaker. Only `OrderEntryTest` requires CumQty |
+| The checker accepted any larger OrderQty for a FIX replace that closes its order | Weaker. `wex load` now requires CumQty |
 | The FIX `OverloadTest` turns syncing off, and expects 32 more busy replies | Stricter, in the old mode. With syncing, backups 70 ms away cause 67 busy replies in 2,000 |
-| 7-byte sockets: pipelined cancels instead of orders | As strict |
+| 7-byte sockets: pipelined cancels instead of orders, on faster links | As strict for partial writes |
+| Four planted bugs moved from seeds to named tests | As strict, but no evidence that seeds reach them |
 | Orders that wait out a failover expire; a resend after a cancel gets `DUPLICATE`; `queuedUs` may exceed 5,000 in `BUSY` and `DUPLICATE` | Required by guarantees 6 and 7 |
 | `FixIT`, `OrderIT` and `RecoveryIT` retry after `BUSY` | Necessary on shared machines. None now shows that a first order is accepted |
 | `ClOrdIdSetTest` allows 90 bytes instead of 20 | Necessary: exact comparison stores the text |
-| `ItchFeedTest`, `SubscriberSessionTest`, `RebuildTest`, the `OpenFeed` sample, the slow-primary test, the planted bugs | As strict, or stricter |
+| `ItchFeedTest`, `SubscriberSessionTest`, `RebuildTest`, the `OpenFeed` sample, the tests of a slow primary and of FIX gaps, those resized for packed orders | As strict, or stricter |
 
 `QUEUE_LIMIT`'s check of send times is new, and lenient. It allows 255 ms in real runs and 10 ms in the simulator, and skips FIX. So a clean
 `wex chaos` run shows only that no native order was grossly late.
