@@ -11,9 +11,14 @@ import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Shows a partition's market to monitoring: its status and halts as metrics, and operators' commands as events. */
 final class MarketMonitor {
+    /** The commands whose arguments every subscriber learns anyway. The others concern a member or an operator. */
+    private static final Set<String> PUBLIC_COMMANDS =
+            Set.of("open", "close", "halt", "resume", "next-day", "list-symbol", "rename-symbol", "delist-symbol");
+
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final List<String> haltedSymbols = new ArrayList<>();
@@ -55,6 +60,12 @@ final class MarketMonitor {
     }
 
     /** The commands that a primary journals by itself at the start of a day have no operator. */
+    /** The console needs no login, so it must not show a member's orders, limits or kill switch. */
+    static String redactArguments(String commandText) {
+        String commandName = commandText.split(" ", 2)[0];
+        return PUBLIC_COMMANDS.contains(commandName) ? commandText : commandName;
+    }
+
     private void recordCommand(AuditRecord command) {
         if (!command.operator().isEmpty()) {
             loop.getEventRecorder()
@@ -62,7 +73,7 @@ final class MarketMonitor {
                             Kind.COMMAND,
                             Long.toString(command.commandId()),
                             command.timestampNs(),
-                            String.join(", by ", command.text(), command.operator()));
+                            String.join(", by ", redactArguments(command.text()), command.operator()));
         }
     }
 }
