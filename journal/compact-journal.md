@@ -30,3 +30,28 @@ entries' headers and link progress. Zstandard still gains a factor of 1.48, so c
 | `snapshot_interval_bytes` | 384 MiB instead of 1 GiB, for the same replay time |
 | The losses that `recover-partition` prints | Still an upper bound, from the shortest order of 5 bytes |
 | The apply lag of a current replica | Unchanged at 512 KiB, which is now about 24,000 orders. It must exceed what gateways have in flight, and unpacked inputs are as long as before |
+
+## The surge
+
+`benchmarks/surge` on 32 cores, 34.9 million requests per run. "Withheld" is the CPU time that the hypervisor withheld, in seconds.
+
+| Version | Synced | MB/s at the peak | Busy, % | p99, ms | Withheld |
+|---|---|---|---|---|---|
+| Before | No | 1,075 | 20-50 | | |
+| Packed, first series | No | about 530 | 34, 10, 3.7 | | 257, 62, 17 |
+| Packed, first series | Yes | about 570 | 5.0, 2.2, 67 | | 38, 4, 681 |
+| Packed, second series | No | 530 | 0.14, 0.015, 0.063, 0.041, 0.032, 0.0004 | 4.8, 3.4, 3.2, 3.8, 3.0, 2.5 | 45, 10, 4, 3, 1, 0.2 |
+| Packed, third series | No | 530 | 0.11, 0.009 | 3.4, 2.7 | 4, 0.7 |
+| **The same, no zeros in a surge** | No | 465 | 0.009, 0 | 3.4, 2.5 | 6, 0.3 |
+| Packed, third series | Yes | 570 | 0.010 | 7.1 | 3 |
+| **The same, no zeros in a surge** | Yes | 505 | 0.013 | 7.2 | 5 |
+
+Each series had its own machine, and the third alternated its versions. Only the first ran `wex check`, which was clean six times. Its host was
+contended, and its synced run with 4 s withheld is unexplained: the disk's rate limit is the likely cause.
+
+All replicas fill a segment at the same time, which made the writes swing between 460 and 660 MB/s. Without zeros they are level. The
+price is a slower sync: the synced p50 rose from 3.0 to 3.7 ms in that one pair, with the same p99. [disk-writes](disk-writes.md) had found sparse
+segments worse, when a message allocated three times as many pages.
+
+The output log is now the largest write, at 37 bytes per message. Shrinking it was not tried: replicas derive it again from released
+journals and repair each other's copies, so its encoding has to follow each entry's version.

@@ -47,6 +47,7 @@ final class LogMaintainer {
                 nowNs,
                 storage.getJournal().getEndPosition() + storage.getOutputLog().getEndPosition());
         boolean surging = surgeDetector.isSurging(nowNs);
+        storage.getJournal().setSurging(surging);
         journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging, journalCompressor.isBacklogFull());
         outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging, outputCompressor.isBacklogFull());
         journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()), surging);

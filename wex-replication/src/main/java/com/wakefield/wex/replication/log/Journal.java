@@ -100,6 +100,11 @@ public final class Journal extends CachedLog {
         return LogRecord.MAX_PAYLOAD_LENGTH - openPayloadLength;
     }
 
+    /** While {@code surging}, new segments are not filled with zeros. */
+    public void setSurging(boolean surging) {
+        preallocator.setSurging(surging);
+    }
+
     public boolean hasOpenEntry() {
         return openPayloadLength > 0;
     }

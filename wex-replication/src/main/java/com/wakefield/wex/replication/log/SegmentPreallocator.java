@@ -13,8 +13,9 @@ import java.nio.ByteBuffer;
  * a sync has no metadata to write. It recycles the raw file of a compressed segment, whose old records are invalid at
  * any other position, or else fills a new file with zeros.
  *
- * <p>The zeros double the journal's writes, so they get only the bandwidth that the disk can spare: what is not filled
- * after three quarters of the current segment stays sparse. See journal/disk-writes.md.
+ * <p>The zeros double the journal's writes, so they get only the bandwidth that the disk can spare. The file stays
+ * sparse in a surge, as does what is not filled after three quarters of the current segment. See journal/disk-writes.md
+ * and journal/compact-journal.md.
  */
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
@@ -30,6 +31,7 @@ final class SegmentPreallocator {
     private long nextCheckPosition;
     private long fillDeadlinePosition = Long.MAX_VALUE;
     private volatile boolean fillOverdue;
+    private volatile boolean surging;
 
     SegmentPreallocator(EventLoop loop, CachedLog journal) {
         this.directory = journal.getPacedDirectory();
@@ -50,6 +52,13 @@ final class SegmentPreallocator {
     static void offerFile(Disk disk, String name) {
         if (disk.exists(name) && !disk.exists(RECYCLED_FILE_NAME)) {
             disk.rename(name, RECYCLED_FILE_NAME);
+        }
+    }
+
+    void setSurging(boolean surging) {
+        // The event loop calls this in every iteration, and a volatile write costs a fence.
+        if (this.surging != surging) {
+            this.surging = surging;
         }
     }
 
@@ -98,7 +107,7 @@ final class SegmentPreallocator {
     private void fillWithZeros(DiskFile file) {
         ByteBuffer zeros = ZEROS.duplicate();
         int fileOffset = (int) file.getSize();
-        while (fileOffset < segmentLength && !fillOverdue) {
+        while (fileOffset < segmentLength && !fillOverdue && !surging) {
             int length = Math.min(zeros.capacity(), segmentLength - fileOffset);
             file.write(zeros.position(0).limit(length), fileOffset);
             fileOffset += length;
