@@ -33,6 +33,9 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 
 | Entry | Subject |
 |---|---|
+| [synced-journal](synced-journal.md) | Syncing by default, on any two journals |
+| [io-scheduler](io-scheduler.md) | One paced scheduler for all bulk I/O |
+| [archive-ownership](archive-ownership.md) | Who may write to an archive |
 | [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |
 | [disk-writes](disk-writes.md) | Bytes written per message, and preallocated against sparse segments |
 | [segment-compression](segment-compression.md) | Compressing, recycling, repairing and archiving segments |

@@ -37,7 +37,7 @@ entries' headers and link progress. Zstandard still gains a factor of 1.48, so c
 
 | Version | Synced | MB/s at the peak | Busy, % | p99, ms | Withheld |
 |---|---|---|---|---|---|
-| Before | No | 1,075 | 20-50 | | |
+| Before, 20 s runs | No | 1,075 | 0.08, 4.3, 10; in 30 s runs, 15 to 50 per second once the disk is throttled | 5.0 in the first | 25, 74, 13 |
 | Packed, first series | No | about 530 | 34, 10, 3.7 | | 257, 62, 17 |
 | Packed, first series | Yes | about 570 | 5.0, 2.2, 67 | | 38, 4, 681 |
 | Packed, second series | No | 530 | 0.14, 0.015, 0.063, 0.041, 0.032, 0.0004 | 4.8, 3.4, 3.2, 3.8, 3.0, 2.5 | 45, 10, 4, 3, 1, 0.2 |

@@ -160,6 +160,18 @@ class JournalTest {
     }
 
     @Test
+    void shouldKeepEveryEntryOfASurgeInSegmentsWithoutZeroFill() {
+        journal.setSurging(true);
+        appendEntries(1, 60);
+        syncJournal();
+
+        host.losePower();
+        openJournal();
+
+        assertThat(journal.getEndPosition()).isEqualTo(60 * ENTRY_LENGTH);
+    }
+
+    @Test
     void shouldServeAReaderInAnotherProcessWhoseOpenFileIsRecycled() {
         appendEntries(1, 25);
         RecordBuffer entry = new RecordBuffer(ENTRY_LENGTH);
