@@ -75,7 +75,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [simulator](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [history-checker](history-checker.md) | Recording histories and comparing them with journals by digest |
 | [load-generator](load-generator.md) | Open-loop load, its cost per message, and replaying Nasdaq's orders |
-| [promise-check](promise-check.md) | Four checks of the guarantees with independent clients |
+| [promise-check](promise-check.md) | Five checks of the guarantees with independent clients |
 | [check-reviews](check-reviews.md) | Whether changed tests and checks stayed as strict |
 | [fault-campaign](fault-campaign.md) | Many seeds and random faults on many machines |
 | [separate-machines](separate-machines.md) | Silent machines and power loss |

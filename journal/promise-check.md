@@ -209,3 +209,30 @@ protections. After a first run without faults, the checker was corrected to expe
     to other relays. docs/performance.md has the congestion runs after this fix, three of which shared the machine at a time.
 21. **Documented.** `summary.json` gave catch-up times of 2.2 and 1.7 s where the histories show 0.5 and 0.6 s. It counts from
     `changedSinceNs`, which is only a lower bound.
+
+## Fifth check
+
+New clients spoke native versions 1 and 2, drop copy, FIX and three feeds. Their checker detected 20 of 20 doctored records.
+Each run covered two trading days on 8 shared cores, at load averages near 60. Faults were pauses, kills, wiped and foreign directories,
+`next-day` with a replica down, link cuts by routing rules, floods and lost answers. Order age is the sequencing timestamp minus the send time;
+the limits, path delay included, were 7 ms native and 13 ms for FIX.
+
+| Seed | Commit | Native, FIX requests | Oldest live order: native, FIX | Findings |
+|---|---|---|---|---|
+| 10632 | f6e0c68d | 416,022, 36,430 | 6.2, 90 ms | 24, 25, 26 |
+| 1166 | f6e0c68d | 411,874, 35,750 | 5.6, 688 ms | 24, 25 |
+| 25492 | 13332d64 | 417,655, 36,907 | 6.0, 10.4 ms | 25 |
+| 7214 | dfebec44 | 452,389, 42,915 | 111, 18.9 ms | 25, 26 |
+
+Nothing was lost or doubled, every cancel was final, and every book was true. Through cuts, cancels took at most 134 ms, or 1.1 s if the
+member had to change gateways. Not covered: power loss, TLS, GLIMPSE, FIX drop copy and halts.
+
+22. **Fixed in 0c68e23b.** Orders in a paused FIX backup's proxy went live 290 ms late.
+23. **Fixed in 0c68e23b.** FIX orders resent after a failover went live 650 ms after their first copy.
+24. **Fixed in 9506aff7.** Delays between FIX gateways, and from them to order gateways, were not counted.
+25. **Open.** One flooding session gives light members `BUSY`: 17-63% of their orders in a cancel flood, 25-45% in an order flood, 9-25% in a
+    mass cancel flood, and 55-82% of FIX orders in a FIX flood. Without one, 0-12% of native orders got it. CPU contention contributes, but in seed 10632's
+    cancel flood the flooder's gateway had 68% and the other 13%.
+26. **Open.** When CPUs were starved, `queuedUs` understated waits. In seed 7214, 24 native orders exceeded the limit. Some, sent over 100 ms, share one timestamp
+    and have `queuedUs` below 3,500, while their gateway alternated between direct and forwarded links. Either the timestamp or the link's
+    estimate is wrong. Repeated pauses of a primary did not reproduce it.
