@@ -279,6 +279,9 @@ test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPaused
 test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
   define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
   'expectedArrivalNs = time.expectedArrivalNs();' ''
+test=gateway.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
+  define_mutation read-a-flood-without-a-quota MemberConnection \
+  'connection.enableReadQuota();' ''
 define_mutation forget-the-age-of-a-resent-order InputWindow \
   'batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)' '0'
 test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \

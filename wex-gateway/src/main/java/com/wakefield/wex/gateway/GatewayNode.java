@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * gateway can resume any session.
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
-    // The frame limit also bounds what one member can have read in one iteration of the event loop.
     private static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
             64 * 1024,
             64 << 20,

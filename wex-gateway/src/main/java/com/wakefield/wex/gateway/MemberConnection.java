@@ -121,6 +121,7 @@ final class MemberConnection implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection source) {
+        connection.enableReadQuota();
         connections.add(this);
     }
 

@@ -12,7 +12,9 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -46,5 +48,30 @@ class CancelFloodTest {
         assertThat(victim.getReports())
                 .hasSize(400)
                 .allMatch(answer -> answer.reportType() == ReportType.ACCEPTED && answer.queuedUs() < 1_000);
+    }
+
+    @Test
+    void shouldNotAgeOtherMembersOrdersWhileReadingAFlood() {
+        exchange.getSimulation().getNetwork().setSocketBufferBytes(16 << 20);
+        // The gateway's CPU is then the only bottleneck: a cancel and its report take 3 microseconds.
+        exchange.getProcess(exchange.getGateway(0)).setReadCostNsPerByte(20);
+        PlainMember victim = new PlainMember(exchange, 2, 10, CancelOnDisconnect.OFF);
+        RawConnection flooder = exchange.authenticate(1);
+        flooder.send(Frames.encodeLogin(TestExchange.TRADING_DAY, 10));
+        flooder.send(Frames.repeat(Frames.encodeRequest(Action.CANCEL, 1, 1, ACME), 100_000));
+        exchange.runForMs(30);
+
+        for (int count = 0; count < 100; count++) {
+            victim.sendOrder(ACME);
+            exchange.runForMs(1);
+        }
+        exchange.runForMs(20);
+
+        // 150 ms of the gateway's time are enough for 50,000 cancels.
+        assertThat(flooder.getMessages(ReportDecoder::new).size()).isBetween(40_000, 55_000);
+        List<ReportDecoder> answers = victim.getReports();
+        assertThat(answers).hasSize(100).allMatch(answer -> answer.reportType() == ReportType.ACCEPTED);
+        assertThat(answers.stream().mapToInt(ReportDecoder::queuedUs).average().orElseThrow())
+                .isLessThan(1_500);
     }
 }

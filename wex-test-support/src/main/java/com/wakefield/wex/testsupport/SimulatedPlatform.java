@@ -27,7 +27,7 @@ final class SimulatedPlatform implements Platform, Clock {
 
     @Override
     public long getMonotonicNs() {
-        return monotonicOffsetNs + simulation.getNowNs();
+        return monotonicOffsetNs + simulation.getNowNs() + process.getCpuTimeNs();
     }
 
     @Override

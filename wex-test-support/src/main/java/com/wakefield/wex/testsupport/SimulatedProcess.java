@@ -39,6 +39,8 @@ public final class SimulatedProcess {
     private long blockedUntilNs;
     private long timerEventNs = Long.MAX_VALUE;
     private long systemCallDurationNs;
+    private long readCostNsPerByte;
+    private long cpuTimeNs;
     private int systemCallsUntilCrash;
     private int lastWorkCount;
     private int workerSlowdown = 1;
@@ -126,6 +128,11 @@ public final class SimulatedProcess {
         workerSlowdown = factor;
     }
 
+    /** Makes each byte that is read from a socket take {@code costNs} of CPU time. By default it takes none. */
+    public void setReadCostNsPerByte(long costNs) {
+        readCostNsPerByte = costNs;
+    }
+
     /** Stops all threads like SIGSTOP. The host still accepts connections and buffers their input. */
     public void pause() {
         wake();
@@ -140,6 +147,16 @@ public final class SimulatedProcess {
 
     int getWorkerSlowdown() {
         return workerSlowdown;
+    }
+
+    /** Returns the CPU time of the running iteration, by which the process's clock is ahead of the simulation's. */
+    long getCpuTimeNs() {
+        return cpuTimeNs;
+    }
+
+    void chargeRead(int length) {
+        cpuTimeNs += length * readCostNsPerByte;
+        blockThread(length * readCostNsPerByte);
     }
 
     void wake() {
@@ -175,6 +192,7 @@ public final class SimulatedProcess {
             crash();
         } finally {
             simulation.setCurrentProcess(null);
+            cpuTimeNs = 0;
         }
         if (!alive) {
             runExitHooks();

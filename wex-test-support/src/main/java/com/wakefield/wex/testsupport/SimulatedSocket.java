@@ -77,6 +77,10 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
                 Math.min(destination.remaining(), simulation.getNetwork().getMaxReadBytes());
         int length = Math.min(maxLength, input.getReadableLength());
         input.read(destination, length);
+        SimulatedProcess reader = simulation.getCurrentProcess();
+        if (reader != null) {
+            reader.chargeRead(length);
+        }
         requireNonNull(peer).wakeIfReady();
         return length;
     }

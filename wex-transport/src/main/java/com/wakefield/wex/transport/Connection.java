@@ -58,6 +58,7 @@ public final class Connection {
     private boolean wroteSinceHeartbeatCheck;
     private long lastFrameNs;
     private @Nullable FrameCompressor compressor;
+    private @Nullable ReadQuota readQuota;
     private int bytesSinceLastWrite;
 
     Connection(EventLoop loop, Socket socket, ConnectionOptions options, ConnectionHandler handshake) {
@@ -137,6 +138,11 @@ public final class Connection {
      */
     public void prioritize() {
         prioritized = true;
+    }
+
+    /** Keeps this connection's input from delaying that of the others; see {@link ReadQuota}. */
+    public void enableReadQuota() {
+        readQuota = new ReadQuota(loop, options.maxFrameLength());
     }
 
     /** Writes pending output now instead of at the end of the iteration. */
@@ -238,6 +244,10 @@ public final class Connection {
 
     int getMaxFrameLength() {
         return state == State.OPEN ? options.maxFrameLength() : MAX_HANDSHAKE_FRAME_LENGTH;
+    }
+
+    int getMaxReadLength() {
+        return readQuota == null ? getMaxFrameLength() : readQuota.getLength();
     }
 
     void onRead(int length, boolean filledBuffer) {
@@ -345,9 +355,12 @@ public final class Connection {
     private final class SocketHandler implements Socket.Handler {
         @Override
         public void onReadable() {
-            loop.refreshTime();
+            long startNs = loop.refreshTime();
             try {
-                loop.getFrameReader().readFrames(socket, partialFrame, Connection.this);
+                int readLength = loop.getFrameReader().readFrames(socket, partialFrame, Connection.this);
+                if (readQuota != null) {
+                    readQuota.onReadHandled(readLength, startNs);
+                }
             } catch (IOException e) {
                 closeSocket(DisconnectReason.CONNECTION_LOST, Objects.toString(e.getMessage(), e.toString()));
             } catch (ProtocolException e) {

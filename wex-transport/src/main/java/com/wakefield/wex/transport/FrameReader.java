@@ -31,23 +31,26 @@ final class FrameReader {
         this.compressor = compressor;
     }
 
-    /** Reads {@code socket} once and passes each complete frame to {@code connection}. */
-    void readFrames(Socket socket, PartialFrame partialFrame, Connection connection) throws IOException {
+    /** Reads {@code socket} once, passes each complete frame to {@code connection}, and returns the length read. */
+    int readFrames(Socket socket, PartialFrame partialFrame, Connection connection) throws IOException {
         int capacity = connection.getMaxFrameLength();
         if (byteBuffer.capacity() < capacity) {
             byteBuffer = ByteBuffer.allocateDirect(capacity);
             buffer.wrap(byteBuffer);
         }
-        if (socket.read(byteBuffer.limit(capacity).position(partialFrame.length)) < 0) {
+        int maxReadLength = Math.min(capacity - partialFrame.length, connection.getMaxReadLength());
+        if (socket.read(byteBuffer.limit(partialFrame.length + maxReadLength).position(partialFrame.length)) < 0) {
             throw new EOFException("the peer closed the connection");
         }
-        connection.onRead(byteBuffer.position() - partialFrame.length, !byteBuffer.hasRemaining());
+        int readLength = byteBuffer.position() - partialFrame.length;
+        connection.onRead(readLength, !byteBuffer.hasRemaining());
         if (partialFrame.length > 0) {
             buffer.putBytes(0, partialFrame.bytes, 0, partialFrame.length);
         }
         int limit = byteBuffer.position();
         int offset = dispatchFrames(buffer, limit, connection);
         savePartialFrame(partialFrame, offset, limit - offset);
+        return readLength;
     }
 
     /** Passes on the complete frames before {@code limit}, and returns the offset after them. */
