@@ -46,6 +46,28 @@ stalls of 15 to 35 ms; the flood's own writes were not separated from the rest.
 
 The cost of expensive orders is metered in the matcher. Feedback to gateways would come only after a whole window of them had been journaled.
 
+## Sharing the event loop
+
+A session that sent as fast as its gateway read still made a light session there `BUSY`. The window was not the cause: of about 1,000 light orders, 6 to 8 were held, but 56 to 83 were
+over 5 ms old when they were read, and their mean age was 2.3 to 3.0 ms. Reads of 64 KiB made iterations take milliseconds, and an order is dated from the previous poll.
+Now a member's read length halves when handling a read takes over 200 µs, and otherwise grows by 256 bytes.
+
+These are the light session's `BUSY` shares in two runs of 1.5 s, with that of a session on the other gateway in parentheses. The cluster was synced, and ran with the quick compiler
+on 8 CPUs of a host with a load average of 41 to 51. Without a flood, the shares were 0 to 1.5%.
+
+| Flood | Before | After | Median `queuedUs` |
+|---|---|---|---|
+| 600,000 cancels/s | 49% (6%), 24% (2%) | 10% (4%), 9% (3%) | from 3,500 to 1,700 |
+| 220,000 mass cancels/s | 3.5% (0.2%), 2.2% (0.6%) | 0.6% (0.3%), 0.9% (0%) | from 300 to 250 |
+| 650,000 IOC orders/s | 25% (3%), 22% (1%) | 8% (2%), 4% (2%) | from 2,500 to 700 |
+
+The flood's cancels were forwarded as fast as before, but fewer of its IOC orders were: 210,000/s instead of 280,000/s. The gain shrinks when the gateway is short of CPU time:
+with a second cluster on the same CPUs, a cancel flood gave 22 to 63% (11 to 24%), against 39 to 62% (3 to 21%) before.
+
+- **Shrinking on the loop's lag** instead of the read's own time would throttle the busiest session whenever many light ones make iterations long.
+- **Growing by a quarter** overshot, because held input is cheap to read and costs its time later. The light orders' mean age was 1.2 to 1.6 ms instead of 0.6 to 1.0 ms.
+- **Links to replicas have no quota**, since one carries the reports of all members. So the flood's reports of one sync are still handled in one iteration.
+
 ## The hedge that came too late
 
 Under the default reply policy, one scripted scenario missed an `ACCEPTED` for 4 ms. The primary had delayed its acknowledgement by 1.9 ms to save a write, and the gateway then gave the
