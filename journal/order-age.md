@@ -73,6 +73,15 @@ with a second cluster on the same CPUs, a cancel flood gave 22 to 63% (11 to 24%
 Under the default reply policy, one scripted scenario missed an `ACCEPTED` for 4 ms. The primary had delayed its acknowledgement by 1.9 ms to save a write, and the gateway then gave the
 silent backup its full 2 ms. An acknowledgement now states its delay, as in QUIC, and the backup's time counts from when the input was matched.
 
+## A forwarder's stalls are not distance
+
+On starved CPUs, the independent check saw orders go live up to 111 ms after they were sent, with a `queuedUs` under 3,500. They had come through a backup that
+had just restarted. The first guess was a timestamp in the future, but their reports arrived later still. A probe's reply stated the waits at the two ends of a link
+only, so every sample of that detour included the forwarder's stalls. Their minimum became the path delay, which is excused in each order.
+
+A forwarder now writes probes at once, and adds its own waits to the reply. A simulated forwarder that runs for 20 µs in every 10 ms reproduced the fault, and no longer does.
+The real run has not been reproduced either way.
+
 ## Crowded hosts
 
 The limit turns a host's scheduling delay into `BUSY`. A default cluster of 14 nodes on two virtual cores is saturated at any rate, because
@@ -87,4 +96,5 @@ On eight cores, 40,000 messages/s had 0.5% to 34% busy synced, with a median of 
 (1, 2 or 4 ms; 16 pairs of runs) made no consistent difference, so the syncs' CPU time is not the cause.
 
 An idle cluster took 86% of a core there. Each gateway and FIX gateway woke every millisecond to detect pauses; now only one that can receive orders does.
-Why cancels are slower under saturation is open. One suspect is that late probes open detours and resend windows, which adds load.
+Why cancels are slower under saturation is open. One suspect is that late probes open detours and resend windows, which adds load: a starved
+gateway has been seen to change its link every 20 to 50 ms.

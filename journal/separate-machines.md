@@ -93,7 +93,7 @@ acknowledgements wait for the disk: its p50 rose from 7 ms to about 70 ms when t
 
 ### A set-up in which the unsynced mode loses
 
-One partition on three machines, a gateway and a load host; 50 sessions; commit 9a5b06e except in the first row. The disks are limited, then all
+One partition on three machines, a gateway and a load host; 50 sessions; commit 9a5b06e except in the first and the last row. The disks are limited, then all
 three replicas get SIGSTOP at one time of the clock, so that none begins another sync, and then lose power.
 
 | `sync_before_ack` | Disk limit | Rate | Journal after the restart, best of three | Result |
@@ -101,9 +101,11 @@ three replicas get SIGSTOP at one time of the clock, so that none begins another
 | false | 20 IOPS | 10,000 | 6,240,811 bytes; the others 0.1 and 0.2 MB less | Clean. Presumably one sync began just before the stop |
 | false | 10 IOPS, 1 MiB/s | 20,000 | 10,898,063 of 14,249,271 acknowledged bytes | **About 45,000 messages lost.** The set halted and named the missing entry |
 | true, the default | 10 IOPS, 1 MiB/s | 20,000 | 5,341,324 bytes | Clean: 1,001,236 requests, none unanswered |
+| true, on 098a2da8 with the packed journal | 10 IOPS, 1 MiB/s | 50,000 | 3,466,589 bytes | Clean: 2,498,789 requests, none unanswered |
 
 The bandwidth limit is what makes the control fail: the journal then grows faster than the disk, so each sync takes longer than the one
-before. Under that limit the default mode answered most orders with `BUSY`.
+before. Under that limit the default mode answered most orders with `BUSY`. The last run's first check failed because the journals' digests had been
+written before the load ended; digests of the finished journals are clean.
 
 ## Other observations
 

@@ -14,7 +14,10 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +187,33 @@ class QueueLimitTest {
         nextLogin.getConnection().send(Frames.encodeRequest(Action.ENTER, orderId, 0, ACME));
 
         assertThat(nextLogin.waitForAnswer(orderId).reportType()).isEqualTo(ReportType.DUPLICATE);
+    }
+
+    @Test
+    void shouldNotTakeTheStallsOfAForwardingBackupForDistance() {
+        NodeConfig gatewayNode = exchange.getGateway(0);
+        for (NodeConfig replica : List.of(exchange.getPrimary(0), backups.get(1))) {
+            exchange.getLink(gatewayNode, replica).setBlocked(true);
+            exchange.getLink(replica, gatewayNode).setBlocked(true);
+        }
+        SimulatedProcess forwarder = exchange.getProcess(backups.get(0));
+        Map<Long, Long> sendTimesByOrderId = new HashMap<>();
+
+        for (int count = 0; count < 300; count++) {
+            forwarder.pause();
+            long sendNs = gateway.getLoop().getClock().getWallClockNs();
+            sendTimesByOrderId.put(member.sendOrder(ACME), sendNs);
+            exchange.runForMs(10);
+            forwarder.resume();
+            exchange.getSimulation().runFor(Duration.ofNanos(20_000));
+        }
+        exchange.runForMs(500);
+
+        List<ReportDecoder> answers = member.getReports().stream().skip(1).toList();
+        assertThat(answers).hasSize(300).anyMatch(answer -> answer.reportSequence() != 0);
+        assertThat(answers)
+                .filteredOn(answer -> answer.reportType() == ACCEPTED)
+                .allMatch(answer -> answer.timestampNs() - sendTimesByOrderId.get(answer.orderId()) < 7_000_000);
     }
 
     private void sendOrdersForMs(int durationMs) {

@@ -9,6 +9,9 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -18,8 +21,8 @@ import com.wakefield.wex.transport.Timer;
 import java.util.List;
 
 /**
- * Connects a gateway to a replica that it cannot reach itself. Messages pass unchanged in both directions, so the
- * target serves the gateway like any other, and may forward in turn.
+ * Connects a gateway to a replica that it cannot reach itself. Messages pass in both directions, so the target serves
+ * the gateway like any other, and may forward in turn.
  */
 final class LinkForwarder implements ConnectionHandler {
     /** Past this much unsent output on one side, the other side is not read. */
@@ -31,6 +34,11 @@ final class LinkForwarder implements ConnectionHandler {
     private final Connection target;
     private final OutputBuffer earlyFrames = new OutputBuffer();
     private final Timer pollTimer;
+    private final EventLoop loop;
+    private final LinkProbeReplyDecoder replyDecoder = new LinkProbeReplyDecoder();
+    private final LinkProbeReplyEncoder replyEncoder = new LinkProbeReplyEncoder();
+    private long probeArrivalNs;
+    private long probeWaitNs;
 
     LinkForwarder(
             EventLoop loop, ClusterConfig config, NodeConfig node, Connection gateway, ForwardLinkDecoder request) {
@@ -39,6 +47,7 @@ final class LinkForwarder implements ConnectionHandler {
             throw new ProtocolException(
                     "replicaIndex is " + request.replicaIndex() + ", expected less than " + replicas.size());
         }
+        this.loop = loop;
         this.gateway = gateway;
         this.pollTimer = loop.createTimer(this::updateReadInterest);
         this.target = loop.connect(
@@ -49,8 +58,15 @@ final class LinkForwarder implements ConnectionHandler {
     }
 
     void forwardToTarget(Frame frame) {
+        boolean isProbe = frame.getType() == LinkProbeDecoder.TEMPLATE_ID;
+        if (isProbe) {
+            probeArrivalNs = gateway.getArrivalNs();
+        }
         if (target.isOpen()) {
             target.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
+            if (isProbe) {
+                flushProbe();
+            }
         } else {
             int offset = earlyFrames.claim(frame.getLength());
             earlyFrames.getBuffer().putBytes(offset, frame.getBuffer(), frame.getOffset(), frame.getLength());
@@ -66,18 +82,37 @@ final class LinkForwarder implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         target.sendFrames(earlyFrames);
+        flushProbe();
         updateReadInterest();
     }
 
     @Override
     public void onFrame(Connection connection, Frame frame) {
-        gateway.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
+        if (frame.getType() == LinkProbeReplyDecoder.TEMPLATE_ID) {
+            forwardProbeReply(frame.decode(replyDecoder));
+        } else {
+            gateway.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
+        }
         updateReadInterest();
     }
 
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
         gateway.disconnect(DisconnectReason.CLOSED, "cannot forward: " + message);
+    }
+
+    private void flushProbe() {
+        target.flushUnlessPaced();
+        probeWaitNs = loop.refreshTime() - probeArrivalNs;
+    }
+
+    /** Adds the waits in this replica. The gateway would take them for distance, and excuse them in its orders too. */
+    private void forwardProbeReply(LinkProbeReplyDecoder reply) {
+        long replyWaitNs = loop.refreshTime() - target.getArrivalNs();
+        gateway.append(replyEncoder)
+                .timeNs(reply.timeNs())
+                .maxQueuedNs(reply.maxQueuedNs() + probeWaitNs + replyWaitNs);
+        gateway.flushUnlessPaced();
     }
 
     private void updateReadInterest() {
