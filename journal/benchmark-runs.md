@@ -256,5 +256,32 @@ One run each of the 5,000 subscribers, the killed and the frozen primary, ITCH a
 FIX had a p99 of 5.9 ms and 0.2% busy replies. Earlier on this host, with nice 19, it had 3.8, 4.0 and 6.7 ms, and twice over 1% busy with a
 fourth gateway. The 2.11 ms in the docs are from bd0ee0c on a quieter host. Also earlier: ITCH 13 ms, and 137 and 138 ms for 5,000 subscribers.
 
-After the fixes of the fourth promise check, three more surges alternated with the floor on fe09b6e. The docs have those. Their
+After the fixes of the fourth promise check, three more surges alternated with the floor on fe09b6e. Their
 lower p99 is probably due to less steal time, because neither fix speeds up the order path.
+
+| Run | p50 | p99 | p99.9 | Maximum | Worst second | Cancels' p99 | The floor's p99 | Staleness p99 | Catch-up | Steal, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.65 | 1.74 | 3.76 | 16.9 | 3.39 | 1.74 | 1.22 | 116 | 678 | 1 |
+| 2 | 1.34 | 4.11 | 8.00 | busy | 8.54 | 4.11 | 1.26 | 119 | 659 | 12 |
+| 3 | 0.77 | 1.93 | 4.41 | 16.3 | 4.86 | 1.93 | 1.51 | 114 | 788 | 2 |
+
+All three checked clean, and runs 2 and 3 had under 0.01% busy replies. They are the first release's figures, and host B of docs/performance.md.
+
+## With synced journals and the order age limit
+
+`benchmarks/surge`, 34.9 million requests per run. Times are in ms. Host A of docs/performance.md is the third series of
+[compact-journal](compact-journal.md#the-surge), with the change of 97d9ebea. That file also has the worse runs of earlier versions.
+
+On host C, the first release alternated with 97d9ebea, both unsynced. vCPU wait covers the whole command, check included. The p99 was always infinite.
+
+| Commit | Busy | p50 | Cancels' p50 / p99 | Longest gap | Staleness p99 | Catch-up | Check | vCPU wait, s |
+|---|---|---|---|---|---|---|---|---|
+| d91f78b | 60.5% | infinite | 315 / 5,665 | 1,354 | 1,513 | 2,021 | `FEED_CATCH_UP` failed | 1,144 |
+| 97d9ebea | 76.1% | infinite | 195 / 3,752 | 430 | 2,308 | 794 | clean | 1,554 |
+| d91f78b | 32.6% | 33.1 | 20.4 / 1,074 | 73 | 482 | 774 | clean | 1,175 |
+| 97d9ebea | 60.3% | infinite | 30.2 / 440 | 54 | 564 | 638 | clean | 607 |
+| d91f78b | 21.5% | 19.3 | 15.0 / 192 | 40 | 621 | 863 | clean | 569 |
+| 97d9ebea | 37.8% | 14.7 | 9.5 / 117 | 48 | 361 | 864 | clean | 591 |
+
+No request was unanswered, and no cancel was refused. In the last pair, whose vCPU waits are close, the first three seconds at 150,000
+messages/s had no busy reply on d91f78b, and 155,000 on 97d9ebea. This series says nothing about a quiet host.
