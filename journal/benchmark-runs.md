@@ -5,6 +5,7 @@
 | Finding | Evidence |
 |---|---|
 | At 1.5M messages/s, the p99 fell from infinite (`baseline`, 16-36% busy) to 2.2-3.2 ms on a quiet host, about twice the floor's | Series [4](#benchmark-series-4-baseline-abf3561-against-2f83bb7) and [7](#benchmark-series-7-baseline-abf3561-against-3219899), and [later runs](#without-nice-19) |
+| With the order age limit, a contended host causes more busy replies than in the first release, and syncing doubles the p99 on a quiet one | [The latest runs](#with-synced-journals-and-the-order-age-limit) |
 | The host decides the tail. With 30-50% steal time, over 15% of the requests were busy, so only alternating runs can be compared | [After FIX](#after-fix-protections-and-operations-were-added) |
 | The first one-partition runs measured the load generator, whose one thread saturated at about 1.5M/s | [Series 1](#benchmark-series-1-86c1e52) |
 | A killed primary cost 31-58 ms, against 142 ms in `baseline` | [Series 5 and 6](#benchmark-series-5-and-6-faults-and-other-modes) |
@@ -285,3 +286,18 @@ On host C, the first release alternated with 97d9ebea, both unsynced. vCPU wait 
 
 No request was unanswered, and no cancel was refused. In the last pair, whose vCPU waits are close, the first three seconds at 150,000
 messages/s had no busy reply on d91f78b, and 155,000 on 97d9ebea. This series says nothing about a quiet host.
+
+On host D, 2d0124d8 ran three pairs of an unsynced and a synced surge. All six checked clean, with no unanswered request and no refused cancel.
+Steal time is from `/proc/stat`, over the whole command; the pairs' vCPU waits were 54, 793 and 791 s.
+
+| Synced | Busy | p50 | p99 | Cancels' p50 / p99 | Longest gap | Staleness p99 | Catch-up | Steal, s |
+|---|---|---|---|---|---|---|---|---|
+| No | 0.175% | 1.88 | 4.68 | 1.88 / 4.66 | 52 | 125 | 639 | 20 |
+| Yes | 1.014% | 5.89 | infinite | 5.87 / 14.4 | 30 | 183 | 651 | 33 |
+| No | 58.5% | infinite | infinite | 29.6 / 458 | 74 | 464 | 655 | 427 |
+| Yes | 50.1% | infinite | infinite | 26.2 / 90 | 84 | 315 | 621 | 367 |
+| No | 39.7% | 19.5 | infinite | 11.4 / 97 | 116 | 537 | 797 | 390 |
+| Yes | 53.2% | infinite | infinite | 27.2 / 101 | 57 | 411 | 773 | 400 |
+
+In the first pair, the first second had 12,940 of the unsynced run's 61,145 busy replies, and 7,470 of the synced run's 353,657. Most others came in
+bursts during the peak, of up to 16,283 and 91,974 per second. No run on host C or D had under 0.01% busy replies, and neither host was quiet.
