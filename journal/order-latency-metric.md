@@ -63,10 +63,10 @@ On quiet 8-core machines, 40 s runs, as generator / `/metrics` / page. The busy 
 | Paused once a second | p99, ms |
 |---|---|
 | Both backups, 60 ms | 57 / 55 / 55, 59 / 56 / 58 |
-| The primary, 30 ms | 31 / 26 / 20 |
-| A gateway, 200 ms | 178 / 174 / 181 |
+| The primary, 30 ms | 31 / 26 / 20, 33 / 25 / 18 |
+| A gateway, 200 ms | 178 / 174 / 181, 179 / 176 / 173 |
 | A gateway, 60 ms | 42 / 26 / 22, 39 / 29 / 25, 38 / 27 / 23, 28 / 23 / 20 |
-| A gateway, 20 ms | 19 / 14 / 2.6 |
+| A gateway, 20 ms | 19 / 14 / 2.6, 26 / 16 / 4.0 |
 
 So the page is within a quarter where the slow answers are well over 1% of all, and too low where they are about 1%. Two causes have not been separated: the generator's figure covers
 the whole run, its cold start included, and it includes the generator's own delay in reading a burst of replies.

@@ -108,3 +108,9 @@ ID that a mass cancel uses up, a FIX mass cancel below the partition's mark, and
 A scripted test also draws latencies from a seed. So the sample was run with four other seeds for every test. Two mutations then
 survived in some runs, and one new scenario failed without its mutation: the winner of an election and the loss of an unsynced sector had been
 left to chance. Those three tests now force them.
+
+## Open: a relay whose output to its parent is lost
+
+Seeds 1 to 100,002 on c53ba48d have one failure, 35260; the same range passed on 8dbc3086. After a one-way cut from a relay to its parent, two subscribers
+keep old books for over 6 s. From reading the trace and the code: the relay's `SubscribeTopic` never arrives, while the parent's heartbeats do, so the link stays
+ready. A ping from the child that must be answered would detect it. That is not built.
