@@ -27,16 +27,22 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class RecoverPartitionIT extends SystemTestBase {
+    private static final long RECOVERY_SEQUENCE_GAP = 100_000_000_000L;
     private static final String RECOVER = "admin recover-partition --dir D --partition 0";
 
     private final EventLoop loop = new EventLoop(new SystemPlatform());
+    /** Leaves out BUSY replies, which a pause of this machine causes. */
     private final List<String> reports = new ArrayList<>();
+
+    private final List<Long> reportSequences = new ArrayList<>();
     private final List<Long> exchangeOrderIds = new ArrayList<>();
     private final List<Long> matchIds = new ArrayList<>();
+    private long lastOrderId;
 
     @AfterEach
     void closeLoop() {
@@ -49,11 +55,13 @@ class RecoverPartitionIT extends SystemTestBase {
         startWex(RECOVER).expectFailure("partition 0 is not halted");
         WexProcess subscriber = startWex("book ACME --dir D --watch");
         TradingSession member = logIn();
-        buy(member, 1, "9.00", 1);
+        long survivingOrderId = buy(member, "9.00");
+        long survivingSequence = reportSequences.size();
         long survivingPosition = Collections.max(readJournalEnds());
-        buy(member, 2, "10.00", 2);
+        long lostOrderId = buy(member, "10.00");
         runWex("order enter --dir D --session 2 sell 100 ACME 10.00");
         waitForReportCount(3);
+        int oldReportCount = reportSequences.size();
 
         truncateAllJournals(survivingPosition);
         startWex("cluster start --dir D").expectFailure("the replica set is halted");
@@ -67,20 +75,27 @@ class RecoverPartitionIT extends SystemTestBase {
         runWex(RECOVER + " --confirm " + confirmation);
 
         waitForReportCount(6);
-        buy(member, 3, "11.00", 7);
+        long newOrderId = buy(member, "11.00");
         subscriber.waitWhileRunning(() -> subscriber.readOutput().contains("11.00"));
         runWex("order enter --dir D --session 2 sell 100 ACME 11.00");
         waitForReportCount(8);
         assertThat(reports)
                 .containsExactly(
-                        "1 ACCEPTED 1",
-                        "2 ACCEPTED 2",
-                        "3 FILLED 2",
-                        "100000000002 NOTICE after 1",
-                        "100000000003 CANCELED 1",
-                        "100000000004 MASS_CANCELED 0",
-                        "100000000005 ACCEPTED 3",
-                        "100000000006 FILLED 3");
+                        "ACCEPTED " + survivingOrderId,
+                        "ACCEPTED " + lostOrderId,
+                        "FILLED " + lostOrderId,
+                        "NOTICE after " + survivingSequence,
+                        "CANCELED " + survivingOrderId,
+                        "MASS_CANCELED 0",
+                        "ACCEPTED " + newOrderId,
+                        "FILLED " + newOrderId);
+        assertThat(reportSequences)
+                .containsExactlyElementsOf(LongStream.concat(
+                                LongStream.rangeClosed(1, oldReportCount),
+                                LongStream.rangeClosed(1, reportSequences.size() - oldReportCount)
+                                        .map(index -> RECOVERY_SEQUENCE_GAP + survivingSequence + index))
+                        .boxed()
+                        .toList());
         assertThat(exchangeOrderIds).hasSize(3).doesNotHaveDuplicates();
         assertThat(matchIds).hasSize(2).doesNotHaveDuplicates();
         assertPartitionIsInService(confirmation);
@@ -114,8 +129,13 @@ class RecoverPartitionIT extends SystemTestBase {
 
     private void recordReport(ReportDecoder report) {
         ReportType type = report.reportType();
-        reports.add(report.reportSequence() + " " + type + " "
-                + (type == ReportType.NOTICE ? "after " + report.previousOrderId() : report.orderId()));
+        if (report.reportSequence() != 0) {
+            reportSequences.add(report.reportSequence());
+        }
+        if (type != ReportType.BUSY) {
+            reports.add(
+                    type + " " + (type == ReportType.NOTICE ? "after " + report.previousOrderId() : report.orderId()));
+        }
         if (type == ReportType.ACCEPTED) {
             exchangeOrderIds.add(report.exchangeOrderId());
         } else if (type == ReportType.FILLED) {
@@ -123,10 +143,15 @@ class RecoverPartitionIT extends SystemTestBase {
         }
     }
 
-    private void buy(TradingSession member, long orderId, String price, int expectedReportCount) {
-        runLoopUntil(member::isLoggedIn);
-        member.enter(orderId, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse(price), TimeInForce.DAY);
-        waitForReportCount(expectedReportCount);
+    /** Enters a bid until it does not get BUSY, and returns its order ID. */
+    private long buy(TradingSession member, String price) {
+        int reportCount = reports.size();
+        while (reports.size() == reportCount) {
+            runLoopUntil(member::isLoggedIn);
+            member.enter(++lastOrderId, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse(price), TimeInForce.DAY);
+            runLoopUntil(() -> member.getUnansweredCount() == 0);
+        }
+        return lastOrderId;
     }
 
     private void waitForReportCount(int expectedCount) {
