@@ -109,8 +109,11 @@ A scripted test also draws latencies from a seed. So the sample was run with fou
 survived in some runs, and one new scenario failed without its mutation: the winner of an election and the loss of an unsynced sector had been
 left to chance. Those three tests now force them.
 
-## Open: a relay whose output to its parent is lost
+## A relay whose output to its parent is lost
 
-Seeds 1 to 100,002 on c53ba48d have one failure, 35260; the same range passed on 8dbc3086. After a one-way cut from a relay to its parent, two subscribers
-keep old books for over 6 s. From reading the trace and the code: the relay's `SubscribeTopic` never arrives, while the parent's heartbeats do, so the link stays
-ready. A ping from the child that must be answered would detect it. That is not built.
+Seed 35260 was the one failure in 100,000 on c53ba48d. After a one-way cut from a relay to its parent, two subscribers kept old books for over 6 s:
+the relay's `SubscribeTopic` never arrived, while the parent's heartbeats did, so the link stayed ready.
+
+A ping from the child would detect that, but its pong waits behind a whole credit window, so congestion would look like a cut and cause failovers.
+Instead the child sends heartbeats too, and a parent sends nothing to a child that has been silent for 250 ms. The child's usual silence timeout then
+moves it, and a child that had only paused is served again after its next heartbeat.

@@ -383,3 +383,6 @@ test=ReplicationScenarioTest#shouldKeepAllReportsWhenBothBackupsInstallSnapshots
   '!storage.isIdle()' '!storage.getSyncer().isIdle()' \
   --in BackupRole \
   'state.advanceSavedPosition(journal.getEndPosition());' ''
+test=marketdata.FeedFailoverTest#shouldLeaveAParentThatGetsNoSubscriptions \
+  define_mutation serve-a-silent-child-relay ChildLink \
+  'loop.getNowNs() - connection.getLastFrameNs() < ParentLink.FAILOVER.silenceTimeoutNs()' 'true'

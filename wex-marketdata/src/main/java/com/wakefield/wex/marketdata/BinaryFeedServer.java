@@ -13,7 +13,9 @@ import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.FeedQuotas;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.marketdata.link.ChildLink;
 import com.wakefield.wex.marketdata.link.ChildLinks;
+import com.wakefield.wex.marketdata.link.ParentLink;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -56,7 +58,6 @@ final class BinaryFeedServer implements Acceptor {
     /** A subscriber with an interval of 250 ms needs no heartbeats while its books change. */
     private static final long SUBSCRIBER_HEARTBEAT_NS = MILLISECONDS.toNanos(260);
 
-    private static final long RELAY_HEARTBEAT_NS = MILLISECONDS.toNanos(50);
     private static final long HEARTBEAT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     /** Each check visits one in this many clients. */
@@ -176,7 +177,7 @@ final class BinaryFeedServer implements Acceptor {
         private final FeedQuotas.@Nullable Reservation reservation;
 
         private @Nullable SubscriberSession session;
-        private @Nullable ConnectionHandler childLink;
+        private @Nullable ChildLink childLink;
         private long heartbeatDueNs;
 
         Client(Connection connection, @Nullable Account account, FeedQuotas.@Nullable Reservation reservation) {
@@ -264,15 +265,20 @@ final class BinaryFeedServer implements Acceptor {
             if (session != null) {
                 session.runOverdueRound();
             }
-            // A subscriber without credit has updates left to read, unless its pongs are lost and it should fail over.
-            if (loop.getNowNs() >= heartbeatDueNs && (session == null || session.hasCredit())) {
+            if (loop.getNowNs() >= heartbeatDueNs && isResponsive()) {
                 connection.appendHeartbeat();
                 postponeHeartbeat();
             }
         }
 
+        /** A subscriber without credit has updates left to read, unless its pongs are lost and it should fail over. */
+        private boolean isResponsive() {
+            return session != null ? session.hasCredit() : childLink == null || childLink.isChildResponsive();
+        }
+
         private void postponeHeartbeat() {
-            heartbeatDueNs = loop.getNowNs() + (account == null ? RELAY_HEARTBEAT_NS : SUBSCRIBER_HEARTBEAT_NS);
+            heartbeatDueNs =
+                    loop.getNowNs() + (account == null ? ParentLink.HEARTBEAT_INTERVAL_NS : SUBSCRIBER_HEARTBEAT_NS);
         }
 
         private SubscriberSession openSession(Frame frame) {

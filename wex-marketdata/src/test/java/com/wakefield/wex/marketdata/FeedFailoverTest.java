@@ -174,6 +174,21 @@ class FeedFailoverTest {
         waitUntilAllAreCurrent();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void shouldLeaveAParentThatGetsNoSubscriptions(int tradingTimeMs) {
+        feed = new SimulatedFeed(1, 2, 2);
+        feed.subscribeToAll(0, 1, 0);
+        feed.tradeFor(200);
+
+        feed.simulation.getNetwork().getLink("relay-2-0", "relay-1-0").setBlocked(true);
+        VerifyingSubscriber deepSubscriber = feed.subscribeToAll(0, 10, 0);
+        feed.tradeFor(tradingTimeMs);
+        feed.runFor(900 - tradingTimeMs);
+
+        assertThat(deepSubscriber.isCurrent()).isTrue();
+    }
+
     @Test
     void shouldNotGoBackwardsOnARelayThatLags() {
         startFeed(1);

@@ -24,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A parent's end of the link to one child relay. Like a subscriber's session it stores versions and no updates, and
  * sends only as far as its credit allows, so a slow child gets fewer books and not older ones.
  */
-final class ChildLink implements ConnectionHandler {
+public final class ChildLink implements ConnectionHandler {
     private static final int MAX_SYMBOLS_PER_LIST = 1024;
 
     private final EventLoop loop;
@@ -53,6 +53,14 @@ final class ChildLink implements ConnectionHandler {
         return connection.isClosed();
     }
 
+    /**
+     * Returns whether the child's heartbeats arrive. If not, its subscriptions may be missing too, so it is sent
+     * nothing, and fails over as it would from a silent parent.
+     */
+    public boolean isChildResponsive() {
+        return loop.getNowNs() - connection.getLastFrameNs() < ParentLink.FAILOVER.silenceTimeoutNs();
+    }
+
     /** Returns whether there may be books to send although none has changed. */
     boolean isSendDue() {
         return sendDue;
@@ -60,7 +68,10 @@ final class ChildLink implements ConnectionHandler {
 
     /** Visits each topic once. If credit runs out, the next call continues there, so that no topic is starved. */
     void sendUpdates() {
-        sendDue = false;
+        sendDue = !isChildResponsive();
+        if (sendDue) {
+            return;
+        }
         if (announcedTopicCount < topics.getCount()) {
             announceSymbols();
         }

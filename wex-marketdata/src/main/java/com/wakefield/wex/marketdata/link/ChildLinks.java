@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.Connection;
-import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ public final class ChildLinks implements Agent {
     }
 
     /** Returns the handler of a connection that has sent {@code OpenRelayLink}. */
-    public ConnectionHandler openLink(Connection connection) {
+    public ChildLink openLink(Connection connection) {
         ChildLink link = new ChildLink(loop, connection, conflator.getTopics(), batch);
         links.add(link);
         return link;

@@ -40,6 +40,9 @@ public final class ParentLink {
     public static final FailoverOptions FAILOVER =
             new FailoverOptions(MILLISECONDS.toNanos(250), MILLISECONDS.toNanos(100));
 
+    /** How long either end of a link waits at most before it sends a heartbeat. */
+    public static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
     /** Without a return to the planned parent, children would collect at the parents that started first. */
     private static final long REBALANCE_INTERVAL_NS = MILLISECONDS.toNanos(2_000);
 
@@ -93,6 +96,7 @@ public final class ParentLink {
                 FAILOVER,
                 new ConnectorHandler());
         loop.createTimer(connector::returnToFirstServer).scheduleRepeating(REBALANCE_INTERVAL_NS);
+        loop.createTimer(this::sendHeartbeat).scheduleRepeating(HEARTBEAT_INTERVAL_NS);
     }
 
     /** Returns whether the link has a responsive parent, which has all of its own upstream. */
@@ -131,6 +135,13 @@ public final class ParentLink {
         }
         if (!intervalTimer.isScheduled()) {
             intervalTimer.schedule(MIN_SUBSCRIBE_INTERVAL_NS);
+        }
+    }
+
+    private void sendHeartbeat() {
+        Connection connection = connector.findConnection();
+        if (connection != null && !connection.isWriteBlocked()) {
+            connection.appendHeartbeat();
         }
     }
 
