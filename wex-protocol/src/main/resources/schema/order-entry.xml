@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Between a member and a gateway; see docs/order-protocol.md. Message types 10 to 29. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="2" version="2" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="2" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Between a replica and a gateway or publisher. Message types 50 to 69. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="4" version="2" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="4" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="ReplicaStatus" id="50" description="From a replica, on connection and on every change.">

@@ -26,7 +26,7 @@ import org.agrona.collections.LongHashSet;
  * reference in its book's queue. Both lists are then restored by appending. The caller checksums the bytes.
  */
 final class SnapshotCodec {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     /** This format ends before the section of {@link #writeFormat3Fields}. */
     private static final int MIN_FORMAT_VERSION = 2;

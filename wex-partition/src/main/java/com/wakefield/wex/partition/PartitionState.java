@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
 final class PartitionState implements StateMachine {
-    private static final int SNAPSHOT_VERSION = 3;
+    private static final int SNAPSHOT_VERSION = 4;
+    private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -135,7 +136,7 @@ final class PartitionState implements StateMachine {
 
     @Override
     public void readSnapshot(DataInput snapshot) throws IOException {
-        FormatVersions.check("the partition snapshot", snapshot.readInt(), SNAPSHOT_VERSION);
+        FormatVersions.check("the partition snapshot", snapshot.readInt(), MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
         stateHash = snapshot.readLong();
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
             sequencesByLinkId.put(snapshot.readLong(), snapshot.readLong());

@@ -2,7 +2,7 @@ package com.wakefield.wex.protocol;
 
 /** The constants of docs/matching.md. Changing one changes what a journal means, and needs a new {@link #VERSION}. */
 public final class MarketRules {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     /** The oldest version whose journals are still replayed. */
     public static final int MIN_VERSION = 1;

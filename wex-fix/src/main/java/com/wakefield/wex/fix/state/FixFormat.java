@@ -11,9 +11,12 @@ public enum FixFormat {
      * Compares ClOrdIDs exactly, repeats unconfirmed reports after a sequence reset, answers a duplicate after its
      * original, compares the flags of a replace, and fills OrderQty and OrigClOrdID as the order state matrices do.
      */
-    V3(3);
+    V3(3),
 
-    public static final FixFormat CURRENT = V3;
+    /** Has the rules and the layout of {@link #V3}. */
+    V4(4);
+
+    public static final FixFormat CURRENT = V4;
 
     private final int version;
 
