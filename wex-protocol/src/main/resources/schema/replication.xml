@@ -36,6 +36,7 @@
     <field name="role" id="11" type="ReplicaRole"/>
     <field name="divergentPeerCount" id="12" type="uint8" description="Peers whose stateHash differs."/>
     <field name="recordedSavedPosition" id="20" type="OptionalInt64" sinceVersion="2" description="Even if lost since."/>
+    <field name="priority" id="30" type="OptionalUint16" sinceVersion="3" description="As a primary, by its node's measure."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">

@@ -39,6 +39,7 @@ final class Peer {
     private long peakDelayNs;
     private long connectedNs;
     private boolean draining;
+    private int priority;
 
     Peer(int index, ReplicaOptions options) {
         this.index = index;
@@ -69,6 +70,11 @@ final class Peer {
 
     long getConnectedNs() {
         return connectedNs;
+    }
+
+    /** Returns the {@link ReplicaListener#getPriority} of the last status. */
+    int getPriority() {
+        return priority;
     }
 
     boolean isDraining() {
@@ -144,6 +150,7 @@ final class Peer {
         long delayNs = nowNs - (echoedNs == 0 ? message.echoedNs() : echoedNs + 2 * options.getHeartbeatIntervalNs());
         peakDelayNs = Math.max(Math.min(delayNs, MAX_DELAY_SAMPLE_NS), peakDelayNs - peakDelayNs / DELAY_DECAY_DIVISOR);
         echoedNs = message.echoedNs();
+        priority = message.priority();
         lastKnownEndPosition = message.endPosition();
         status = new Status(
                 message.epoch(),

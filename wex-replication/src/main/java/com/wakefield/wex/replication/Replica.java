@@ -10,6 +10,7 @@ import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -208,6 +209,15 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     /** Like {@link #startHandover()}, but only to the replica {@code successorIndex}. */
     public void startHandover(int successorIndex) {
         protocol.startHandover(index -> index == successorIndex);
+    }
+
+    /** Returns the index of the responding backup with the highest priority, if that exceeds this node's. */
+    public Optional<Integer> findHigherPriorityBackupIndex() {
+        return peerSet.getPeers().stream()
+                .filter(peer -> peer.isAlive(loop.getNowNs()) && peer.hasRole(ReplicaRole.BACKUP) && !peer.isDraining())
+                .filter(peer -> peer.getPriority() > listener.getPriority())
+                .max(Comparator.comparingInt(Peer::getPriority))
+                .map(Peer::getIndex);
     }
 
     /** Returns whether a recovered peer is responding. Without one, a primary can save nothing. */

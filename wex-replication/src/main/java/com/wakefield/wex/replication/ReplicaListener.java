@@ -7,4 +7,9 @@ public interface ReplicaListener {
 
     /** Returns whether a result of any entry after {@code position} has left this process. */
     boolean hasDeliveredResultsAfter(long position);
+
+    /** Returns how well this node could serve as the primary, from 0 to 65,534. Each status tells the peers. */
+    default int getPriority() {
+        return 0;
+    }
 }

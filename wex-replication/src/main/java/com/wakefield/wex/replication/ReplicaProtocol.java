@@ -42,6 +42,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
     private final SnapshotTransfer<?> snapshotTransfer;
     private final LogMaintainer logMaintainer;
     private final DivergenceDetector divergenceDetector;
+    private final ReplicaListener listener;
     private final PeerStatusEncoder statusEncoder = new PeerStatusEncoder();
     private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
     private final AppendAckDecoder ackDecoder = new AppendAckDecoder();
@@ -73,6 +74,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         election = new Election(loop, options.index(), state, peerSet, storage, primaryRole);
         handover = new Handover(state, primaryRole, election, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
+        this.listener = listener;
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
         new DeletionDetector(loop, disk, storage);
         peerSet.start();
@@ -168,6 +170,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .stateHash(storage.getApplier().getStateMachine().getStateHash())
                 .divergentPeerCount((short) divergenceDetector.getDivergentPeerCount())
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
+                .priority(listener.getPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));

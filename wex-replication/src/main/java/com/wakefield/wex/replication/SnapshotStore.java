@@ -55,7 +55,12 @@ final class SnapshotStore<S extends StateMachine> {
     Snapshot<S> loadNewest() {
         for (String name : listNewestFirst(disk)) {
             Optional<Snapshot<S>> snapshot = load(name);
-            if (snapshot.isPresent()) {
+            if (identity != null
+                    && snapshot.isPresent()
+                    && snapshot.get().stateMachine().requiresJournalReplay()) {
+                LOG.info("ignoring {} in {}: its layout lacks state that the journal has", name, disk);
+                snapshot.get().stateMachine().close();
+            } else if (snapshot.isPresent()) {
                 return snapshot.get();
             }
         }

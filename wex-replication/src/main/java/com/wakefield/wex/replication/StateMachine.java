@@ -28,6 +28,11 @@ public interface StateMachine extends AutoCloseable {
     /** Restores a new instance from the output of {@link #writeSnapshot}. */
     void readSnapshot(DataInput input) throws IOException;
 
+    /** Returns whether the snapshot that was read is of a layout that lacks state, which only the journal has. */
+    default boolean requiresJournalReplay() {
+        return false;
+    }
+
     @Override
     void close();
 }

@@ -57,6 +57,7 @@ public final class Connection {
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
     private long lastFrameNs;
+    private long idleTimeoutNs;
     private @Nullable FrameCompressor compressor;
     private @Nullable ReadQuota readQuota;
     private int bytesSinceLastWrite;
@@ -65,6 +66,7 @@ public final class Connection {
         this.loop = loop;
         this.socket = socket;
         this.options = options;
+        this.idleTimeoutNs = options.idleTimeoutNs();
         this.handler = handshake;
         this.arrivalEstimator = new ArrivalEstimator(loop);
         this.lastFrameNs = loop.refreshTime();
@@ -143,6 +145,11 @@ public final class Connection {
     /** Keeps this connection's input from delaying that of the others; see {@link ReadQuota}. */
     public void enableReadQuota() {
         readQuota = new ReadQuota(loop, options.maxFrameLength());
+    }
+
+    /** Replaces {@link ConnectionOptions#idleTimeoutNs}, once the kind of peer is known. */
+    public void setIdleTimeoutNs(long timeoutNs) {
+        idleTimeoutNs = timeoutNs;
     }
 
     /** Writes pending output now instead of at the end of the iteration. */
@@ -329,9 +336,9 @@ public final class Connection {
         if (startsProbes && state == State.OPEN) {
             probe.startUnlessPending(loop.getNowNs());
         }
-        if (readEnabled && loop.getNowNs() - lastFrameNs > options.idleTimeoutNs()) {
+        if (readEnabled && loop.getNowNs() - lastFrameNs > idleTimeoutNs) {
             String expected = state == State.OPEN ? "message" : "handshake";
-            long timeoutMs = NANOSECONDS.toMillis(options.idleTimeoutNs());
+            long timeoutMs = NANOSECONDS.toMillis(idleTimeoutNs);
             disconnect(DisconnectReason.TIMEOUT, "no " + expected + " within " + timeoutMs + " ms");
         } else if (state == State.OPEN && !wroteSinceHeartbeatCheck && output.getPendingBytes() == 0) {
             appendHeartbeat();
