@@ -32,12 +32,12 @@ import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 final class NodeRunner {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterConfig startConfig;
     private final NodeConfig nodeConfig;
@@ -54,6 +55,7 @@ final class NodeRunner {
     private final CpuPlan cpuPlan;
     private final long spinNs;
     private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final WorkerFence fence = new WorkerFence();
 
     /** Changes only on the node's event loop. */
     private volatile ConfigVersion version;
@@ -130,7 +132,9 @@ final class NodeRunner {
         }
 
         admin.detachLoop();
-        CloseHelper.closeAll(httpServices, loop, node, matcherExecutor, affinity);
+        httpServices.close();
+        fence.closeNode(CLOSE_TIMEOUT, loop, node, matcherExecutor);
+        affinity.close();
         affinity.restoreProcess();
         return !hasLostData && node instanceof ReplicatedNode replicated
                 ? replicated.getReplica().findRecoveredOptions()
@@ -161,7 +165,7 @@ final class NodeRunner {
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {
         loop.setNodeIdentity(startConfig.getNodeIdentity(nodeConfig));
         loop.loadNativeLibraries();
-        Disk disk = new FileSystemDisk(dataDirectory, PageCache.loadControl());
+        Disk disk = fence.guardDisk(new FileSystemDisk(dataDirectory, PageCache.loadControl()));
         return switch (nodeConfig.kind()) {
             case REPLICA ->
                 new ReplicaNode(
@@ -182,7 +186,8 @@ final class NodeRunner {
     private StartConditions createStartConditions() {
         ClusterDirectory directory = version.directory();
         return new StartConditions(
-                new FileSystemDisk(directory.path()).openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
+                fence.guardDisk(new FileSystemDisk(directory.path())
+                        .openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME)),
                 recoveredAs);
     }
 

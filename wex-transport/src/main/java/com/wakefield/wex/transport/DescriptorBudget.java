@@ -40,8 +40,18 @@ public final class DescriptorBudget {
 
         public void release() {
             synchronized (DescriptorBudget.this) {
-                portSocketCount--;
-                socketCount--;
+                if (portSocketCount > 0) {
+                    portSocketCount--;
+                    socketCount--;
+                }
+            }
+        }
+
+        /** Releases every socket of the port, after all of them have been closed at once. */
+        public void releaseAll() {
+            synchronized (DescriptorBudget.this) {
+                socketCount -= portSocketCount;
+                portSocketCount = 0;
             }
         }
     }

@@ -70,6 +70,8 @@ final class EventFile implements AutoCloseable {
         writer.shutdown();
         try {
             if (!writer.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS)) {
+                // The queued writes would otherwise go to the directory of the next day.
+                writer.shutdownNow();
                 LOG.warn("{} was not written within {} s", path, CLOSE_TIMEOUT_SECONDS);
             }
         } catch (InterruptedException e) {

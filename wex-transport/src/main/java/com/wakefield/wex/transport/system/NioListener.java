@@ -71,6 +71,11 @@ final class NioListener implements Network.Listener {
         CloseHelper.quietClose(channel);
     }
 
+    /** Call this once the channels of all sockets that this listener has accepted are closed. */
+    void releaseDescriptors() {
+        descriptors.releaseAll();
+    }
+
     private void acceptSockets() {
         try {
             for (int count = 0; count < MAX_ACCEPTS_PER_POLL && channel.isOpen(); count++) {

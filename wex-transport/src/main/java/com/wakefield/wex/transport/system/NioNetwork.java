@@ -9,6 +9,8 @@ import java.net.InetAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,6 +32,7 @@ final class NioNetwork implements Network {
     private final WakeUpTimer wakeUpTimer = new WakeUpTimer(this::wakeUp);
     private final Queue<Runnable> connectTasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Runnable> pacedTasks = new ArrayDeque<>();
+    private final List<NioListener> listeners = new ArrayList<>();
 
     NioNetwork(HostResolver resolver) {
         this.resolver = resolver;
@@ -44,7 +47,9 @@ final class NioNetwork implements Network {
     public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
         try {
             InetAddress address = resolver.resolveHost(endpoint.host()).join();
-            return new NioListener(selector, pacedTasks, endpoint, address, acceptor);
+            NioListener listener = new NioListener(selector, pacedTasks, endpoint, address, acceptor);
+            listeners.add(listener);
+            return listener;
         } catch (CompletionException e) {
             throw new UncheckedIOException("cannot listen on " + endpoint + ": unknown host", new IOException(e));
         } catch (IOException e) {
@@ -98,6 +103,7 @@ final class NioNetwork implements Network {
         if (selector.isOpen()) {
             selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
             CloseHelper.quietClose(selector);
+            listeners.forEach(NioListener::releaseDescriptors);
         }
     }
 

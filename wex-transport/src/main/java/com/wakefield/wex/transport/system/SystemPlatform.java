@@ -16,7 +16,6 @@ import java.util.random.RandomGenerator;
 
 /** The operating system's clock, sockets and threads. */
 public final class SystemPlatform implements Platform {
-    private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
     private final Clock clock = new SystemClock();
     private final NioNetwork nioNetwork = new NioNetwork(HostResolver.SYSTEM);
@@ -61,13 +60,14 @@ public final class SystemPlatform implements Platform {
         return executor;
     }
 
+    /** Returns only when every task has ended, so the caller may then free the memory that tasks use. */
     @Override
     public void close() {
         nioNetwork.close();
         executors.forEach(ExecutorService::shutdown);
         try {
             for (ExecutorService executor : executors) {
-                executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, SECONDS);
+                executor.awaitTermination(Long.MAX_VALUE, SECONDS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
