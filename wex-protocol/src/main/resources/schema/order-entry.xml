@@ -52,6 +52,7 @@
       <validValue name="NOTIONAL_LIMIT">22</validValue>
       <validValue name="RATE_LIMIT">23</validValue>
       <validValue name="SWEEP_LIMIT">24</validValue>
+      <validValue name="SESSION_RULES_MISSING">25</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
       <validValue name="EXPIRED_UNSENT">41</validValue>
       <validValue name="CANCELED_UNSENT">42</validValue>

@@ -22,6 +22,7 @@ import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
@@ -63,6 +64,7 @@ final class ScriptedRun {
                 new StartDayInputEncoder(),
                 input -> input.rulesVersion(rulesVersion).maxOpenOrdersPerSession(Integer.MAX_VALUE));
         listSymbol("ACME");
+
         startHistory();
     }
 
@@ -81,6 +83,11 @@ final class ScriptedRun {
     }
 
     void journalLogin(int session) {
+        if (histories.size() == 1) {
+            journalInput(
+                    new SessionRulesInputEncoder(),
+                    input -> input.session(session).memberId(session));
+        }
         journalInput(new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
     }
 

@@ -27,6 +27,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
@@ -91,6 +92,8 @@ final class MockPartition {
                             .encode(input);
                 }),
                 version);
+        appendInput(
+                new SessionRulesInputEncoder(), input -> input.session(SESSION).memberId(1));
         appendInput(new LoginInputEncoder(), input -> input.session(SESSION).loginNumber(1));
         for (long symbol : symbols) {
             appendInput(

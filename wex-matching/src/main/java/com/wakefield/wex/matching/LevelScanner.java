@@ -21,9 +21,10 @@ final class LevelScanner {
 
     /**
      * Returns the key at which the levels add up to {@code quantity}. Returns {@code NO_KEY} if that is past
-     * {@code limitKey}, or if the levels before it have more than {@code maxOrderCount} orders.
+     * {@code limitKey}, or if the levels before it have more than {@code maxOrderCount} orders or are more than
+     * {@code maxLevelCount}.
      */
-    int findFillKey(long side, int limitKey, int quantity, int maxOrderCount) {
+    int findFillKey(long side, int limitKey, long quantity, int maxOrderCount, int maxLevelCount) {
         scannedLevelCount = 0;
         scannedOrderCount = 0;
         long missingQuantity = quantity;
@@ -37,7 +38,7 @@ final class LevelScanner {
                 if (missingQuantity <= 0) {
                     return keys[index];
                 }
-                if (scannedOrderCount > maxOrderCount) {
+                if (scannedOrderCount > maxOrderCount || scannedLevelCount > maxLevelCount) {
                     return NO_KEY;
                 }
             }

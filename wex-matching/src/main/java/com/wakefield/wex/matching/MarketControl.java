@@ -67,13 +67,33 @@ final class MarketControl {
     }
 
     private void onLogin(LoginInputDecoder input) {
-        Session session = state.findOrAddSession(input.session());
+        Session session = findOrAddSession(input.session());
         if (input.loginNumber() > session.loginNumber) {
             session.loginNumber = input.loginNumber();
             session.loginToken = input.loginToken();
-            session.loginHistory.addLogin(session.loginNumber, session.highestOrderId);
+            recordLogin(session);
             state.setGracePeriodMs(session, input.cancelOnDisconnectMs());
         }
+    }
+
+    private void recordLogin(Session session) {
+        LoginHistory history = session.loginHistory;
+        history.addLogin(session.loginNumber, session.highestOrderId);
+        if (!state.rules.hasFullLoginHistory()) {
+            history.mergeOldestEntries();
+        } else if (history.needsCompaction(session.openOrderCount)) {
+            history.removeRedundantEntries(state.listFirstOrderIds(session));
+        }
+    }
+
+    private Session findOrAddSession(int id) {
+        boolean isNew = state.findSession(id) == null;
+        Session session = state.findOrAddSession(id);
+        if (isNew && state.getRecoveryNumber() > 0 && state.rules.recoversLaterNumbers()) {
+            // The session may have traded in lost entries.
+            reportRecovery(session);
+        }
+        return session;
     }
 
     private void onStartDay(StartDayInputDecoder input) {
@@ -87,12 +107,15 @@ final class MarketControl {
     }
 
     private void onPartitionRules(PartitionRulesInputDecoder input) {
-        int previousVersion = state.rules.version();
+        PartitionRules previousRules = state.rules;
         state.rules = PartitionRules.decode(input);
         state.sweepDebt.clear();
         state.getSessions().forEach(session -> session.sweepDebt.clear());
-        if (previousVersion == MarketRules.MIN_VERSION && state.rules.version() > previousVersion) {
+        if (previousRules.version() == MarketRules.MIN_VERSION && state.rules.version() > previousRules.version()) {
             upgradeState();
+        }
+        if (!previousRules.requiresSessionRules()) {
+            cancelBlockedOrders(state.getSessions());
         }
     }
 
@@ -130,9 +153,24 @@ final class MarketControl {
     }
 
     private void onSessionRules(SessionRulesInputDecoder input) {
-        Session session = state.findOrAddSession(input.session());
+        Session session = findOrAddSession(input.session());
+        long previousMemberId = session.memberId;
         session.rules = SessionRules.decode(input);
         state.updateRestrictions(session);
+        if (session.memberId != previousMemberId) {
+            cancelBlockedOrders(List.of(session));
+        }
+    }
+
+    /** Applies the kill switch to sessions that were not known as their member's when it was blocked. */
+    private void cancelBlockedOrders(List<Session> sessions) {
+        if (state.rules.requiresSessionRules()) {
+            massCanceler.cancelOpenOrders(
+                    sessions.stream()
+                            .filter(session -> state.blockedMemberIds.contains(session.memberId))
+                            .toList(),
+                    Reason.KILL_SWITCH);
+        }
     }
 
     private void onMarketHours(MarketHoursInputDecoder input) {
@@ -186,11 +224,8 @@ final class MarketControl {
             recordStatusEvent(book, Recoveries.moveCounter(book.getSymbolSequence(), recoveryNumber) + 1);
         }
         for (Session session : state.getSessions()) {
-            if (session.rules != null) {
-                long survivingSequence = session.lastReportSequence;
-                session.lastReportSequence = Recoveries.moveCounter(survivingSequence, recoveryNumber);
-                reports.reportRecovery(session, survivingSequence);
-                session.survivingSequencesByNotice.put(session.lastReportSequence, survivingSequence);
+            if (session.rules != null || state.rules.recoversLaterNumbers()) {
+                reportRecovery(session);
             }
         }
         // A lost entry may have canceled or filled any open order, so none may remain for the next input to trade with.
@@ -198,6 +233,13 @@ final class MarketControl {
         while (!state.cancelingSessions.isEmpty()) {
             massCanceler.continueNextMassCancel();
         }
+    }
+
+    private void reportRecovery(Session session) {
+        long survivingSequence = session.lastReportSequence;
+        session.lastReportSequence = Recoveries.moveCounter(survivingSequence, state.getRecoveryNumber());
+        reports.reportRecovery(session, survivingSequence);
+        session.survivingSequencesByNotice.put(session.lastReportSequence, survivingSequence);
     }
 
     private void setMarketStatus(boolean isClosed, boolean isHalted) {

@@ -67,6 +67,10 @@ final class MarketState implements AutoCloseable {
         if (book == null) {
             int listingIndex = bookTable.addBook(symbol);
             book = new OrderBook(levels, bookTable.getAddress(listingIndex), listingIndex, referencePrice);
+            if (rules.recoversLaterNumbers()) {
+                // A lost entry may have listed the symbol.
+                Book.setLastEvent(book.getAddress(), Recoveries.moveCounter(0, getRecoveryNumber()), 0);
+            }
             books.add(book);
             levels.setSymbolCount(books.size());
             updateRestrictions(book);
@@ -151,7 +155,7 @@ final class MarketState implements AutoCloseable {
     @Nullable
     MassCancel findCoveringMassCancel(long order) {
         return hasCoveredOrders()
-                ? getSession(Order.getSession(order)).massCancels.findCovering(order)
+                ? getSession(Order.getSession(order)).massCancels.findCovering(order, rules)
                 : null;
     }
 
@@ -163,6 +167,20 @@ final class MarketState implements AutoCloseable {
         long freeCount = (long) rules.maxOpenOrders() - orderIndex.getOrderCount();
         return session.openOrderCount
                 >= Math.min(rules.maxOpenOrdersPerSession(), freeCount * MarketRules.OPEN_ORDERS_PER_FREE_ORDER);
+    }
+
+    /** Returns the first IDs of the open orders of {@code session}. */
+    long[] listFirstOrderIds(Session session) {
+        long[] ids = new long[session.openOrderCount];
+        int count = 0;
+        for (int listingIndex = 0; count < ids.length; listingIndex++) {
+            for (int handle = session.getOldestOrder(listingIndex); handle != RecordPool.NULL; ) {
+                long order = orders.getAddress(handle);
+                ids[count++] = Order.getFirstOrderId(order);
+                handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
+            }
+        }
+        return ids;
     }
 
     long getMemberId(long order) {

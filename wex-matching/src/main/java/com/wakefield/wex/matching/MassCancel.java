@@ -20,6 +20,9 @@ final class MassCancel {
     long symbol;
     int canceledCount;
 
+    /** Ascends within a {@link MassCancelQueue}, which sets it. */
+    long queueOrdinal;
+
     /** The symbols from this listing index up to {@link #endListingIndex}, exclusive, may still have covered orders. */
     int nextListingIndex;
 

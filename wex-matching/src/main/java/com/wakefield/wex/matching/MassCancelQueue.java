@@ -1,20 +1,28 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Symbols;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One session's unfinished mass cancels, oldest first. It finds the one that covers an order in constant time. */
+/** One session's unfinished mass cancels, oldest first. It finds the one that covers an order without visiting each. */
 final class MassCancelQueue implements Iterable<MassCancel> {
     private static final int ALL_SYMBOLS = -1;
 
     private final Queue<MassCancel> massCancels = new ArrayDeque<>();
 
-    /** By listing index or {@link #ALL_SYMBOLS}, the oldest mass cancel with the highest {@code maxFirstOrderId}. */
-    private final Int2ObjectHashMap<MassCancel> widestByScope = new Int2ObjectHashMap<>();
+    /**
+     * By listing index or {@link #ALL_SYMBOLS}, then by {@code maxFirstOrderId}: the mass cancels that cover higher IDs
+     * than all older ones of their scope.
+     */
+    private final Int2ObjectHashMap<NavigableMap<Long, MassCancel>> massCancelsByScope = new Int2ObjectHashMap<>();
+
+    private long addedCount;
 
     int size() {
         return massCancels.size();
@@ -26,25 +34,34 @@ final class MassCancelQueue implements Iterable<MassCancel> {
 
     void add(MassCancel massCancel) {
         massCancels.add(massCancel);
-        MassCancel widest = widestByScope.get(getScope(massCancel));
-        if (widest == null || massCancel.maxFirstOrderId > widest.maxFirstOrderId) {
-            widestByScope.put(getScope(massCancel), massCancel);
+        massCancel.queueOrdinal = ++addedCount;
+        NavigableMap<Long, MassCancel> scope =
+                massCancelsByScope.computeIfAbsent(getScope(massCancel), unused -> new TreeMap<>());
+        if (scope.isEmpty() || massCancel.maxFirstOrderId > scope.lastKey()) {
+            scope.put(massCancel.maxFirstOrderId, massCancel);
         }
     }
 
     /** Removes the oldest once it has finished. A narrower one of the same scope then covers no order either. */
     void removeOldest() {
         MassCancel oldest = massCancels.remove();
-        if (widestByScope.get(getScope(oldest)) == oldest) {
-            widestByScope.remove(getScope(oldest));
+        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(getScope(oldest));
+        if (scope != null && scope.remove(oldest.maxFirstOrderId, oldest) && scope.isEmpty()) {
+            massCancelsByScope.remove(getScope(oldest));
         }
     }
 
-    /** Returns a mass cancel that covers {@code order}, preferring one that names its symbol, or null. */
+    /** Returns the mass cancel for which {@code order} counts under {@code rules}, or null if none covers it. */
     @Nullable
-    MassCancel findCovering(long order) {
-        MassCancel massCancel = findCoveringInScope(order, Order.getListingIndex(order));
-        return massCancel != null ? massCancel : findCoveringInScope(order, ALL_SYMBOLS);
+    MassCancel findCovering(long order, PartitionRules rules) {
+        MassCancel forSymbol = findCoveringInScope(order, Order.getListingIndex(order), rules);
+        MassCancel forAllSymbols = findCoveringInScope(order, ALL_SYMBOLS, rules);
+        if (forSymbol == null || forAllSymbols == null) {
+            return forSymbol == null ? forAllSymbols : forSymbol;
+        }
+        return rules.hasOrderedMassCancels() && forAllSymbols.queueOrdinal < forSymbol.queueOrdinal
+                ? forAllSymbols
+                : forSymbol;
     }
 
     @Override
@@ -52,9 +69,13 @@ final class MassCancelQueue implements Iterable<MassCancel> {
         return massCancels.iterator();
     }
 
-    private @Nullable MassCancel findCoveringInScope(long order, int scope) {
-        MassCancel widest = widestByScope.get(scope);
-        return widest != null && widest.coversOrderId(order) ? widest : null;
+    private @Nullable MassCancel findCoveringInScope(long order, int scopeKey, PartitionRules rules) {
+        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(scopeKey);
+        if (scope == null || scope.lastKey() < Order.getFirstOrderId(order)) {
+            return null;
+        }
+        return scope.get(
+                rules.hasOrderedMassCancels() ? scope.ceilingKey(Order.getFirstOrderId(order)) : scope.lastKey());
     }
 
     private static int getScope(MassCancel massCancel) {

@@ -22,7 +22,7 @@ final class MassCanceler {
         this.reports = reports;
     }
 
-    /** Runs the first step of a mass cancel in the request's symbol, or in all symbols if it names none. */
+    /** Starts a mass cancel in the request's symbol, or in all symbols if it names none. */
     void startMassCancel(Session session, Request request) {
         spare.session = session.id;
         spare.requestId = request.requestId;
@@ -35,7 +35,7 @@ final class MassCanceler {
         spare.endListingIndex = request.isListed() ? request.listingIndex + 1 : state.books.size();
         // The answer is the last report of a mass cancel, not the first.
         reports.beginAnswer(0, 0);
-        if (runStep(spare)) {
+        if (runFirstStep(session, spare)) {
             return;
         }
         state.addUnfinishedMassCancel(spare);
@@ -61,7 +61,7 @@ final class MassCanceler {
             massCancel.session = session.id;
             massCancel.maxFirstOrderId = session.highestOrderId;
             massCancel.endListingIndex = state.books.size();
-            if (hasRunStep || !runStep(massCancel)) {
+            if (hasRunStep || !runFirstStep(session, massCancel)) {
                 state.addUnfinishedMassCancel(massCancel);
             }
             hasRunStep = true;
@@ -89,6 +89,11 @@ final class MassCanceler {
                 ? 0
                 : session.loginHistory.getMarkAtLogin(request.firstLoginNumber, session.highestOrderId);
         return request.orderId > earlierLoginsMark ? request.orderId - 1 : earlierLoginsMark;
+    }
+
+    /** Returns whether {@code massCancel} is finished. It has to wait for the session's unfinished ones. */
+    private boolean runFirstStep(Session session, MassCancel massCancel) {
+        return (session.massCancels.size() == 0 || !state.rules.hasOrderedMassCancels()) && runStep(massCancel);
     }
 
     /** Returns whether this step finished the oldest mass cancel of {@code session}. */

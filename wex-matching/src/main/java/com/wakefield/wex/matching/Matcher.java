@@ -44,7 +44,8 @@ final class Matcher {
         long oppositeSide = Book.getOppositeSide(book, request.side);
         int limitKey = protections.getLimitKey(request, oppositeSide);
         boolean isCrossing = BookSide.getBestKey(oppositeSide) <= limitKey;
-        if (isCrossing && !prepareSweep(session, request, oppositeSide, request.flags, limitKey)) {
+        if ((isCrossing || protections.needsLevelScan(request, oppositeSide))
+                && !prepareSweep(session, request, request.quantity, oppositeSide, request.flags, limitKey)) {
             return;
         }
 
@@ -128,13 +129,15 @@ final class Matcher {
         }
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
         int limitKey = BookSide.toKey(oppositeSide, request.price);
+        int openQuantity = getUnfilledQuantity(order, request.quantity);
+        int sweepQuantity = state.rules.checksWholeSweep() ? openQuantity : request.quantity;
         if (BookSide.getBestKey(oppositeSide) <= limitKey
-                && !prepareSweep(session, request, oppositeSide, Order.getFlags(order), limitKey)) {
+                && sweepQuantity > 0
+                && !prepareSweep(session, request, sweepQuantity, oppositeSide, Order.getFlags(order), limitKey)) {
             return;
         }
         long side = Book.getSide(book, Order.getSide(order));
         int price = request.price;
-        int openQuantity = getUnfilledQuantity(order, request.quantity);
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
         Order.setOrderId(order, request.orderId);
@@ -169,7 +172,8 @@ final class Matcher {
      * Makes the checks of an enter or replace that crosses the book, and removes the covered orders that it would
      * reach, so that matching meets none. Returns false if it has refused the request instead.
      */
-    private boolean prepareSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
+    private boolean prepareSweep(
+            Session session, Request request, int openQuantity, long oppositeSide, int flags, int limitKey) {
         if (meter.isOverLimit(session.sweepDebt)) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
@@ -177,15 +181,18 @@ final class Matcher {
         boolean needsPreview = meter.isOverLimit(state.sweepDebt)
                 || state.hasCoveredOrders()
                 || protections.needsPreview(session, flags);
-        return !needsPreview || previewSweep(session, request, oppositeSide, flags, limitKey);
+        return !needsPreview || previewSweep(session, request, openQuantity, oppositeSide, flags, limitKey);
     }
 
-    private boolean previewSweep(Session session, Request request, long oppositeSide, int flags, int limitKey) {
-        int quantity = OrderFlags.isPostOnly(flags) ? 1 : request.quantity;
+    private boolean previewSweep(
+            Session session, Request request, int openQuantity, long oppositeSide, int flags, int limitKey) {
+        int quantity = OrderFlags.isPostOnly(flags) ? 1 : openQuantity;
         boolean isPartitionOverLimit = meter.isOverLimit(state.sweepDebt);
         int maxCount = isPartitionOverLimit ? meter.getFreeCount() : state.rules.maxSweepOrders();
         preview.simulateSweep(session, flags, quantity, oppositeSide, limitKey, maxCount);
-        if (preview.coveredCount > maxCount || (isPartitionOverLimit && preview.exceedsMaxCount)) {
+        boolean exceedsFreeCount = isPartitionOverLimit
+                && (preview.exceedsMaxCount || protections.exceedsLevelCount(request, oppositeSide, maxCount));
+        if (preview.coveredCount > maxCount || exceedsFreeCount) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }

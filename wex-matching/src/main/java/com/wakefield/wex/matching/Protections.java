@@ -28,6 +28,9 @@ final class Protections {
 
     /** Checks an enter, or a replace of an order of {@code side}, in all that does not depend on the resting orders. */
     Reason checkOrder(Session session, Request request, short side) {
+        if (session.rules == null && state.rules.requiresSessionRules()) {
+            return Reason.SESSION_RULES_MISSING;
+        }
         Reason reason = session.isRestricted ? checkMember(session, request) : Reason.NONE;
         if (reason == Reason.NONE && state.restrictedBooks.get(request.listingIndex)) {
             reason = checkSymbol(request, side);
@@ -63,11 +66,36 @@ final class Protections {
                 : BookSide.toKey(oppositeSide, getCollarPrice(book, request.side));
     }
 
+    /** Returns whether {@link #checkFillOrKill} would read any level, and the debts apply to that. */
+    boolean needsLevelScan(Request request, long oppositeSide) {
+        return request.timeInForce == Request.FOK
+                && request.action == Request.ENTER
+                && state.rules.checksWholeSweep()
+                && BookSide.getBestKey(oppositeSide) <= request.getLimitKey(oppositeSide);
+    }
+
+    /**
+     * Returns whether {@link #checkFillOrKill} could read more than {@code maxLevelCount} levels, once the covered
+     * orders of the sweep that has just been simulated are removed.
+     */
+    boolean exceedsLevelCount(Request request, long oppositeSide, int maxLevelCount) {
+        if (!needsLevelScan(request, oppositeSide)) {
+            return false;
+        }
+        levelScanner.findFillKey(
+                oppositeSide,
+                request.getLimitKey(oppositeSide),
+                request.quantity + preview.coveredQuantity,
+                Integer.MAX_VALUE,
+                maxLevelCount);
+        return levelScanner.getScannedLevelCount() > maxLevelCount;
+    }
+
     /** Checks whether a fill-or-kill order would fill completely at keys up to {@code limitKey}. */
     Reason checkFillOrKill(Session session, Request request, long oppositeSide, int limitKey) {
         int maxOrderCount = state.rules.maxSweepOrders();
         int lastKey = levelScanner.findFillKey(
-                oppositeSide, request.getLimitKey(oppositeSide), request.quantity, maxOrderCount);
+                oppositeSide, request.getLimitKey(oppositeSide), request.quantity, maxOrderCount, Integer.MAX_VALUE);
         meter.recordPass(levelScanner.getScannedLevelCount());
         boolean mayExceedSweepLimit = levelScanner.getScannedOrderCount() > maxOrderCount;
         if (lastKey == BookSide.NO_KEY) {

@@ -95,7 +95,7 @@ final class SnapshotCodec {
         }
         readRestrictions(input);
         if (formatVersion > MIN_FORMAT_VERSION) {
-            readFormat3Fields(input);
+            readFormat3Fields(input, formatVersion);
         }
     }
 
@@ -297,7 +297,7 @@ final class SnapshotCodec {
         }
     }
 
-    private void readFormat3Fields(DataInput input) throws IOException {
+    private void readFormat3Fields(DataInput input, int formatVersion) throws IOException {
         state.rules = new PartitionRules(
                 state.rules.version(), state.rules.maxOpenOrdersPerSession(), input.readInt(), input.readInt());
         state.sweepDebt.read(input);
@@ -308,7 +308,7 @@ final class SnapshotCodec {
         }
         for (Session session : state.getSessions()) {
             session.sweepDebt.read(input);
-            session.loginHistory.read(input);
+            session.loginHistory.read(input, formatVersion == 3 ? input.readUnsignedShort() : input.readInt());
         }
     }
 

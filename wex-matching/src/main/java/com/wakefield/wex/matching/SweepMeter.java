@@ -33,7 +33,10 @@ final class SweepMeter {
     void chargeSession(Session session) {
         if (chargedCount > 0) {
             session.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
-            state.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
+            // Over the limit, every pass is short. Charging those would let the debt grow without bound.
+            if (!state.rules.checksWholeSweep() || !isOverLimit(state.sweepDebt)) {
+                state.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
+            }
             chargedCount = 0;
         }
     }

@@ -10,6 +10,8 @@ final class SweepPreview {
     /** The orders reached that a mass cancel covers. The pass ends once they exceed {@code maxCount}. */
     int coveredCount;
 
+    long coveredQuantity;
+
     /** The other orders reached, including those that self-trade prevention would not trade with. */
     int liveCount;
 
@@ -29,15 +31,17 @@ final class SweepPreview {
         this.meter = meter;
     }
 
-    /** The best key of {@code oppositeSide} must be at most {@code limitKey}. */
     void simulateSweep(Session session, int flags, int quantity, long oppositeSide, int limitKey, int maxCount) {
         coveredCount = 0;
+        coveredQuantity = 0;
         liveCount = 0;
         exceedsMaxCount = false;
         filledQuantity = 0;
         filledNotional = 0;
         int selfTradeFlags = session.resolveSelfTradeFlags(flags);
-        int handle = state.levels.getFirstOrder(oppositeSide);
+        int handle = BookSide.getBestKey(oppositeSide) <= limitKey
+                ? state.levels.getFirstOrder(oppositeSide)
+                : RecordPool.NULL;
         while (handle != RecordPool.NULL) {
             prefetcher.prefetchOrders(oppositeSide, handle, coveredCount + liveCount, quantity - filledQuantity);
             long order = state.orders.getAddress(handle);
@@ -51,6 +55,7 @@ final class SweepPreview {
     /** Returns whether the sweep continues after {@code order}. */
     private boolean visitOrder(Session session, int selfTradeFlags, int quantity, int maxCount, long order) {
         if (state.findCoveringMassCancel(order) != null) {
+            coveredQuantity += Order.getOpenQuantity(order);
             return ++coveredCount <= maxCount;
         }
         if (liveCount == maxCount) {

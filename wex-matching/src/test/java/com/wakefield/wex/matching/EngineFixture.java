@@ -38,8 +38,8 @@ abstract class EngineFixture {
         inputs.startDay(MarketRules.VERSION, MAX_OPEN_ORDERS);
         inputs.listSymbol(ACME);
         inputs.listSymbol(BOLT);
-        inputs.logIn(BUYER, 1);
-        inputs.logIn(SELLER, 1);
+        inputs.addSession(BUYER);
+        inputs.addSession(SELLER);
     }
 
     @AfterEach

@@ -4,6 +4,7 @@ import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -39,6 +40,12 @@ final class InputWriter {
 
     void listSymbol(long symbol) {
         send(ControlInputs.encodeSymbolRules(symbol, Prices.parse("10"), 0));
+    }
+
+    /** Makes {@code session} a member of its own without limits, with login number 1. */
+    void addSession(int session) {
+        send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + session)));
+        logIn(session, 1);
     }
 
     void logIn(int session, int loginNumber) {

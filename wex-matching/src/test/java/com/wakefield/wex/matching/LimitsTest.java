@@ -64,7 +64,7 @@ class LimitsTest extends EngineFixture {
     void shouldAnswerBusyToDeepOrdersOfAnySessionWhileThePartitionsDebtIsAboveTheLimit() {
         floodWithSweeps();
         int otherSession = 3;
-        inputs.logIn(otherSession, 1);
+        inputs.addSession(otherSession);
 
         assertThat(sellImmediately(otherSession, 1, 3)).containsExactly("BUSY #1");
         assertThat(sellImmediately(otherSession, 2, 2)).hasSize(5);
@@ -109,7 +109,7 @@ class LimitsTest extends EngineFixture {
     void shouldNeverExceedTheTotalLimit() {
         setLimits(100, SWEEP_LIMIT);
         for (int session = 1; session <= 200; session++) {
-            inputs.logIn(session, 1);
+            inputs.addSession(session);
             for (int count = 1; count <= 20; count++) {
                 long orderId = count;
                 sendRequest(

@@ -74,7 +74,7 @@ final class RandomJournal {
         orderIdStride = 1L << chooseValue(0, 4, 32, 46);
         maxOpenOrdersPerSession = chooseValue(LOW_OPEN_ORDER_LIMIT, 1_000_000, 1_000_000);
         inputs.startDay(
-                chooseValue(MarketRules.MIN_VERSION, MarketRules.VERSION, MarketRules.VERSION),
+                chooseValue(MarketRules.MIN_VERSION, 2, MarketRules.VERSION, MarketRules.VERSION),
                 maxOpenOrdersPerSession);
         inputs.listSymbol(chooseSymbol());
         logIn();
@@ -86,7 +86,7 @@ final class RandomJournal {
         inputs.listSymbol(symbol);
         IntStream.rangeClosed(1, orderCount).forEach(id -> {
             int session = 1_000 + id / LOW_OPEN_ORDER_LIMIT;
-            inputs.logIn(session, 1);
+            inputs.addSession(session);
             inputs.sendRequest(
                     session,
                     Action.ENTER,
@@ -130,7 +130,7 @@ final class RandomJournal {
 
     private PartitionRules drawPartitionRules() {
         return new PartitionRules(
-                MarketRules.VERSION,
+                chooseValue(2, MarketRules.VERSION, MarketRules.VERSION),
                 maxOpenOrdersPerSession,
                 chooseValue(50, 2_000, 1_000_000, 1_000_000),
                 chooseValue(1, 4, 40, 2_000));
@@ -168,6 +168,9 @@ final class RandomJournal {
     private void logIn() {
         int session = chooseSession();
         int loginNumber = Math.max(1, loginNumbers.getOrDefault(session, 0) + random.nextInt(-1, 3));
+        if (!loginNumbers.containsKey(session) && !(hasProtections && occursOnceIn(2))) {
+            inputs.send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + session)));
+        }
         loginNumbers.merge(session, loginNumber, Math::max);
         inputs.logIn(session, loginNumber);
     }

@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -190,6 +191,7 @@ class MatcherPipelineTest {
         LoginInputEncoder login = new LoginInputEncoder();
         List<DirectBuffer> inputs = List.of(
                 Frame.allocate(startDay),
+                ControlInputs.encodeSessionRules(1, SessionRules.createUnlimited(1)),
                 Frame.allocate(login),
                 ControlInputs.encodeSymbolRules(SYMBOL, Prices.UNITS_PER_DOLLAR, 0));
         startDay.tradingDay(2027_01_08)

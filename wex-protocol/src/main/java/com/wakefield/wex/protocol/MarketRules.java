@@ -30,7 +30,7 @@ public final class MarketRules {
     /** A partition's sweep debt falls this many times as fast, so that one session alone cannot keep it high. */
     public static final int PARTITION_SWEEPS_PER_PERIOD = 2;
 
-    /** The number of a session's logins whose marks a partition keeps. Logins with the same mark count as one. */
+    /** The number of a session's logins whose marks version 2 keeps. Logins with the same mark count as one. */
     public static final int LOGIN_HISTORY_SIZE = 64;
 
     /** The longest time that an enter or a replace is queued before it is answered with busy. */

@@ -42,4 +42,32 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
     public boolean hasBookNotional() {
         return version >= 2;
     }
+
+    /** Before version 3, a session without rules trades as a member of its own, without limits. */
+    public boolean requiresSessionRules() {
+        return version >= 3;
+    }
+
+    /** Before version 3, a recovery moves only the numbers of listed symbols and of sessions that have rules. */
+    public boolean recoversLaterNumbers() {
+        return version >= 3;
+    }
+
+    /**
+     * Before version 3, a fill-or-kill order can read levels whatever the debts, the partition's debt has no bound, and
+     * a replace is checked against the book with its total quantity.
+     */
+    public boolean checksWholeSweep() {
+        return version >= 3;
+    }
+
+    /** Before version 3, each mass cancel runs a step at once, and can count orders that an earlier one covers. */
+    public boolean hasOrderedMassCancels() {
+        return version >= 3;
+    }
+
+    /** Before version 3, a partition keeps at most {@link MarketRules#LOGIN_HISTORY_SIZE} marks of a session. */
+    public boolean hasFullLoginHistory() {
+        return version >= 3;
+    }
 }

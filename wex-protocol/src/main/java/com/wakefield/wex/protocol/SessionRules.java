@@ -13,6 +13,11 @@ import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
  */
 public record SessionRules(
         long memberId, int maxOrderQuantity, long maxOrderNotional, SelfTradePrevention selfTradePrevention) {
+    /** Returns rules without limits and without self-trade prevention. */
+    public static SessionRules createUnlimited(long memberId) {
+        return new SessionRules(memberId, 0, 0, SelfTradePrevention.NONE);
+    }
+
     public static SessionRules decode(SessionRulesInputDecoder input) {
         return new SessionRules(
                 input.memberId(), input.maxOrderQuantity(), input.maxOrderNotional(), input.selfTradePrevention());

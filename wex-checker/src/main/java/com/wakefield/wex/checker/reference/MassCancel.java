@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A mass cancel of the reference book, from its first step to its last report. */
@@ -55,9 +56,13 @@ final class MassCancel {
         if (reporter.rules.version() == 1) {
             return null;
         }
-        return reporter.getSession(order.session).unfinishedMassCancels.stream()
+        Stream<MassCancel> candidates = reporter.getSession(order.session).unfinishedMassCancels.stream()
                 .filter(candidate -> candidate.symbol == Symbols.ALL || candidate.symbol == book.getSymbol())
-                .filter(candidate -> order.firstOrderId <= candidate.maxFirstOrderId)
+                .filter(candidate -> order.firstOrderId <= candidate.maxFirstOrderId);
+        if (reporter.rules.version() >= 3) {
+            return candidates.findFirst().orElse(null);
+        }
+        return candidates
                 .min(Comparator.comparing((MassCancel candidate) -> candidate.symbol == Symbols.ALL)
                         .thenComparingLong(candidate -> -candidate.maxFirstOrderId))
                 .orElse(null);

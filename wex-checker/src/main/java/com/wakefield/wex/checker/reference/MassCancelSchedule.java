@@ -26,7 +26,7 @@ final class MassCancelSchedule {
     }
 
     void startRequested(MassCancel massCancel) {
-        if (!massCancel.runStep()) {
+        if (mustWait(massCancel) || !massCancel.runStep()) {
             ReferenceSession session = addWaiting(massCancel);
             if (reporter.rules.version() > 1 && session.unfinishedMassCancels.getFirst() != massCancel) {
                 runOldest(session, getRank(session));
@@ -39,7 +39,7 @@ final class MassCancelSchedule {
         List<Integer> ids = reporter.findSessions(filter.and(session -> session.openOrderCount > 0));
         for (int id : ids) {
             MassCancel massCancel = new MassCancel(id, reporter.getSession(id).highestOrderId, reason, books, reporter);
-            if (id != ids.get(0) || !massCancel.runStep()) {
+            if (id != ids.get(0) || mustWait(massCancel) || !massCancel.runStep()) {
                 addWaiting(massCancel);
             }
         }
@@ -51,6 +51,10 @@ final class MassCancelSchedule {
                     Collections.min(waitingSessions, Comparator.comparingLong(MassCancelSchedule::getRank)),
                     ++lastRank);
         }
+    }
+
+    private boolean mustWait(MassCancel massCancel) {
+        return reporter.rules.version() >= 3 && waitingSessions.contains(reporter.getSession(massCancel.session));
     }
 
     private ReferenceSession addWaiting(MassCancel massCancel) {

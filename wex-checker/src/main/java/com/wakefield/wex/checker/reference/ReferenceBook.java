@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -67,7 +68,12 @@ public final class ReferenceBook {
     }
 
     void recordRecovery(int recoveryNumber) {
-        symbolSequence = Recoveries.moveCounter(symbolSequence, recoveryNumber) + 1;
+        moveSequence(recoveryNumber);
+        symbolSequence++;
+    }
+
+    void moveSequence(int recoveryNumber) {
+        symbolSequence = Recoveries.moveCounter(symbolSequence, recoveryNumber);
     }
 
     public MarketStatus getStatus() {
@@ -195,6 +201,23 @@ public final class ReferenceBook {
     boolean isReachedBy(ReferenceOrder incoming) {
         NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
         return !levels.isEmpty() && getAcceptedPrices(incoming).test(levels.firstKey());
+    }
+
+    /**
+     * Returns whether {@code incoming} accepts the price of a level behind the first {@code levelCount}, and those hold
+     * less than {@code quantity}.
+     */
+    boolean needsMoreLevels(ReferenceOrder incoming, long quantity, int levelCount) {
+        List<ReferenceLevel> levels = getOppositeLevels(incoming).values().stream()
+                .takeWhile(level -> incoming.acceptsPrice(level.getPrice()))
+                .limit(levelCount + 1L)
+                .toList();
+        return levels.size() > levelCount
+                && levels.stream()
+                                .limit(levelCount)
+                                .mapToLong(ReferenceLevel::getQuantity)
+                                .sum()
+                        < quantity;
     }
 
     SweepPlan planSweep(ReferenceOrder incoming, int sweepLimit) {

@@ -108,8 +108,15 @@ public final class ReferenceExchange implements InputHandler {
         int charge = reporter.sweepDepth - getFreeDepth();
         if (charge > 0) {
             session.debt = session.debt.addCharge(charge, reporter.getTimestampNs(), reporter.rules.maxSweepOrders());
-            market.debt = market.debt.addCharge(charge, reporter.getTimestampNs(), getPartitionRepayment());
+            if (reporter.rules.version() < 3 || !isPartitionOverLimit()) {
+                market.debt = market.debt.addCharge(charge, reporter.getTimestampNs(), getPartitionRepayment());
+            }
         }
+    }
+
+    private boolean isPartitionOverLimit() {
+        return market.debt.getRemaining(reporter.getTimestampNs(), getPartitionRepayment())
+                > reporter.rules.maxSweepOrders();
     }
 
     private int getFreeDepth() {
@@ -124,7 +131,7 @@ public final class ReferenceExchange implements InputHandler {
         RequestDecoder request = input.request();
         int session = input.session();
         if (request.action() == Action.ENTER) {
-            if (admitOrder(input, book, request.side(), request.flags())) {
+            if (admitOrder(input, book, request.side(), request.flags(), 0)) {
                 book.enterOrder(
                         session,
                         request.orderId(),
@@ -145,17 +152,19 @@ public final class ReferenceExchange implements InputHandler {
             if (MassCancel.findCovering(order, book, reporter) != null) {
                 removeCoveredOrders(input, book, List.of(order));
                 refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
-            } else if (admitOrder(input, book, order.side, order.flags)) {
+            } else if (admitOrder(input, book, order.side, order.flags, order.filledQuantity)) {
                 book.replaceOrder(session, order.firstOrderId, request.orderId(), request.quantity(), request.price());
             }
         }
     }
 
     /** Returns whether the trading status and the protections allow a valid enter or replace. Answers it if not. */
-    private boolean admitOrder(OrderInputDecoder input, ReferenceBook book, Side side, int flags) {
+    private boolean admitOrder(OrderInputDecoder input, ReferenceBook book, Side side, int flags, int filledQuantity) {
         RequestDecoder request = input.request();
         SessionRules rules = reporter.getSession(input.session()).rules;
-        Reason reason = rules == null ? Reason.NONE : checkMemberRules(rules, request, book);
+        boolean isVersion3 = reporter.rules.version() >= 3;
+        Reason reasonWithoutRules = isVersion3 ? Reason.SESSION_RULES_MISSING : Reason.NONE;
+        Reason reason = rules == null ? reasonWithoutRules : checkMemberRules(rules, request, book);
         if (reason == Reason.NONE) {
             reason = checkSymbolRules(book, side, request.price());
         }
@@ -163,18 +172,23 @@ public final class ReferenceExchange implements InputHandler {
             refuseRequest(input, ReportType.REJECTED, reason);
             return false;
         }
+        int openQuantity = request.quantity() - (isVersion3 ? filledQuantity : 0);
+        if (openQuantity <= 0) {
+            return true;
+        }
         // A post-only order is refused at the first share that it would trade.
-        int quantity = OrderFlags.isPostOnly(flags) ? 1 : request.quantity();
+        int quantity = OrderFlags.isPostOnly(flags) ? 1 : openQuantity;
         ReferenceOrder order = new ReferenceOrder(input.session(), 0, side, request.price(), quantity, flags);
-        return !book.isReachedBy(order) || admitCrossingOrder(input, book, order);
+        boolean readsBook =
+                book.isReachedBy(order) || (hasMeteredScan(request) && book.needsMoreLevels(order, quantity, 0));
+        return !readsBook || admitCrossingOrder(input, book, order);
     }
 
     private boolean admitCrossingOrder(OrderInputDecoder input, ReferenceBook book, ReferenceOrder order) {
         ReferenceSession session = reporter.getSession(order.session);
         int sweepLimit = reporter.rules.maxSweepOrders();
         if (session.debt.getRemaining(reporter.getTimestampNs(), sweepLimit) > sweepLimit
-                || (market.debt.getRemaining(reporter.getTimestampNs(), getPartitionRepayment()) > sweepLimit
-                        && isDeep(book, order))) {
+                || (isPartitionOverLimit() && isDeep(input.request(), book, order))) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
             return false;
         }
@@ -185,11 +199,12 @@ public final class ReferenceExchange implements InputHandler {
             return true;
         }
         SweepPlan plan = book.planSweep(order, sweepLimit);
+        long untradedQuantity = (long) plan.missingQuantity + input.request().quantity() - order.openQuantity;
         if (plan.coveredOrders.size() > sweepLimit) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
         } else if (postOnly && !plan.otherOrders.isEmpty()) {
             refuseRequest(input, ReportType.REJECTED, Reason.POST_ONLY);
-        } else if (maxNotional != 0 && plan.notional + (long) plan.missingQuantity * order.price > maxNotional) {
+        } else if (maxNotional != 0 && plan.notional + untradedQuantity * order.price > maxNotional) {
             refuseRequest(input, ReportType.REJECTED, Reason.NOTIONAL_LIMIT);
         } else {
             removeCoveredOrders(input, book, plan.coveredOrders);
@@ -198,9 +213,21 @@ public final class ReferenceExchange implements InputHandler {
         return false;
     }
 
-    private boolean isDeep(ReferenceBook book, ReferenceOrder order) {
+    private boolean hasMeteredScan(RequestDecoder request) {
+        return reporter.rules.version() >= 3
+                && request.action() == Action.ENTER
+                && request.timeInForce() == TimeInForce.FOK;
+    }
+
+    private boolean isDeep(RequestDecoder request, ReferenceBook book, ReferenceOrder order) {
         SweepPlan plan = book.planSweep(order, getFreeDepth());
-        return plan.stopsAtSweepLimit || plan.coveredOrders.size() > getFreeDepth();
+        long coveredQuantity = plan.coveredOrders.stream()
+                .mapToLong(covered -> covered.openQuantity)
+                .sum();
+        return plan.stopsAtSweepLimit
+                || plan.coveredOrders.size() > getFreeDepth()
+                || (hasMeteredScan(request)
+                        && book.needsMoreLevels(order, order.openQuantity + coveredQuantity, getFreeDepth()));
     }
 
     private void removeCoveredOrders(OrderInputDecoder input, ReferenceBook book, List<ReferenceOrder> orders) {

@@ -66,12 +66,10 @@ final class ReferenceMarket {
                 new ReferencePriceInputDecoder(),
                 change -> Optional.ofNullable(booksBySymbol.get(change.symbol()))
                         .ifPresent(book -> book.centerPrice = change.referencePrice()));
-        addHandler(
-                new SessionRulesInputDecoder(),
-                rules -> reporter.getSession(rules.session()).rules = SessionRules.decode(rules));
+        addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
         addHandler(
                 new LoginInputDecoder(),
-                login -> reporter.getSession(login.session()).logIn(login.loginNumber()));
+                login -> addSession(login.session()).logIn(login.loginNumber(), reporter.rules.version()));
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
         addHandler(
                 new KillSwitchInputDecoder(),
@@ -111,13 +109,40 @@ final class ReferenceMarket {
         boolean leavesVersion1 = reporter.rules.version() == 1 && rules.version() != 1;
         reporter.findSessions(session -> true)
                 .forEach(id -> reporter.getSession(id).onRulesChange(leavesVersion1));
+        boolean leavesVersion2 = reporter.rules.version() < 3 && rules.version() >= 3;
         reporter.rules = rules;
         debt = ReferenceDebt.NONE;
+        if (leavesVersion2) {
+            massCancels.startUnrequested(this::isBlocked, Reason.KILL_SWITCH);
+        }
+    }
+
+    private ReferenceSession addSession(int id) {
+        ReferenceSession session = reporter.getSession(id);
+        if (!session.isJournaled && lastRecoveryNumber > 0 && reporter.rules.version() >= 3) {
+            sendRecoveryNotice(id);
+        }
+        session.isJournaled = true;
+        return session;
+    }
+
+    private void setSessionRules(SessionRulesInputDecoder input) {
+        ReferenceSession named = addSession(input.session());
+        boolean changesMember = !named.belongsTo(input.memberId());
+        named.rules = SessionRules.decode(input);
+        if (changesMember && isBlocked(named) && reporter.rules.version() >= 3) {
+            massCancels.startUnrequested(session -> session == named, Reason.KILL_SWITCH);
+        }
+    }
+
+    private boolean isBlocked(ReferenceSession session) {
+        return blockedMemberIds.stream().anyMatch(session::belongsTo);
     }
 
     private ReferenceBook listSymbol(long symbol, int referencePrice) {
         return booksBySymbol.computeIfAbsent(symbol, unused -> {
             ReferenceBook book = new ReferenceBook(symbol, referencePrice, getStatus(symbol), reporter);
+            book.moveSequence(reporter.rules.version() >= 3 ? lastRecoveryNumber : 0);
             books.add(book);
             return book;
         });
@@ -152,7 +177,9 @@ final class ReferenceMarket {
             lastRecoveryNumber = number;
             reporter.moveIdCounters(number);
             books.forEach(book -> book.recordRecovery(number));
-            reporter.findSessions(session -> session.rules != null).forEach(this::sendRecoveryNotice);
+            reporter.findSessions(
+                            session -> reporter.rules.version() >= 3 ? session.isJournaled : session.rules != null)
+                    .forEach(this::sendRecoveryNotice);
             massCancels.startUnrequested(session -> true, Reason.PARTITION_RECOVERED);
             while (!massCancels.isEmpty()) {
                 massCancels.runNextStep();

@@ -14,6 +14,10 @@ final class ReferenceSession {
     final Deque<MassCancel> unfinishedMassCancels = new ArrayDeque<>();
     ReferenceDebt debt = ReferenceDebt.NONE;
     int loginNumber;
+
+    /** Whether a login or the rules of the session have been journaled. */
+    boolean isJournaled;
+
     long highestOrderId;
     long lastReportSequence;
     int openOrderCount;
@@ -28,13 +32,13 @@ final class ReferenceSession {
         return rules != null && rules.memberId() == memberId;
     }
 
-    void logIn(int number) {
+    void logIn(int number, int rulesVersion) {
         if (number <= loginNumber) {
             return;
         }
         loginNumber = number;
         lastLoginsByMark.put(highestOrderId, number);
-        if (lastLoginsByMark.size() > MarketRules.LOGIN_HISTORY_SIZE) {
+        if (rulesVersion < 3 && lastLoginsByMark.size() > MarketRules.LOGIN_HISTORY_SIZE) {
             long lowestMark = lastLoginsByMark.pollFirstEntry().getKey();
             lastLoginsByMark.put(lowestMark, lastLoginsByMark.pollFirstEntry().getValue());
         }

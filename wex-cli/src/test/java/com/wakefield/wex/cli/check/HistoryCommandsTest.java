@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
@@ -53,6 +54,8 @@ class HistoryCommandsTest {
                 new StartDayInputEncoder(),
                 input -> input.rulesVersion(MarketRules.VERSION).maxOpenOrdersPerSession(9));
         applyInput(new SymbolRulesInputEncoder(), input -> input.symbol(SYMBOL));
+        applyInput(
+                new SessionRulesInputEncoder(), input -> input.session(SESSION).memberId(1));
         applyInput(new LoginInputEncoder(), input -> input.session(SESSION).loginNumber(1));
         sendRequest(
                 SESSION,

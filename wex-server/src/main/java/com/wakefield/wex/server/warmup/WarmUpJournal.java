@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
+import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
@@ -68,6 +69,7 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
                 .tradingDay(config.tradingDay())
                 .maxOpenOrdersPerSession(Integer.MAX_VALUE)
                 .rulesVersion(MarketRules.VERSION);
+        appendInput(new SessionRulesInputEncoder()).session(SESSION).memberId(1);
         appendInput(new LoginInputEncoder()).session(SESSION).loginNumber(1);
         for (Listing listing : config.listings()) {
             appendInput(new SymbolRulesInputEncoder())

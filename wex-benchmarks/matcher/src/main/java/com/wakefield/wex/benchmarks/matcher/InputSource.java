@@ -1,9 +1,11 @@
 package com.wakefield.wex.benchmarks.matcher;
 
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -41,6 +43,10 @@ final class InputSource {
         LoginInputEncoder login = new LoginInputEncoder();
         frame.wrap(Frame.allocate(login), 0);
         for (int session = 1; session <= sessionCount; session++) {
+            engine.onInput(
+                    0,
+                    new Frame()
+                            .wrap(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(session)), 0));
             login.session(session).loginNumber(1);
             engine.onInput(0, frame);
         }
