@@ -8,25 +8,41 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Opens a cluster directory that the first release wrote; see create-fixture.sh. */
+/** Opens the cluster directories that the releases wrote; see create-fixture.sh. */
 class MigrationIT extends SystemTestBase {
-    private static final Path FIXTURE = Path.of("src/test/fixtures/first-release.tar.zst");
-    private static final String PAST_DAY = "D/days/20270108";
+    private static final Path FIXTURES = Path.of("src/test/fixtures");
 
     @Test
     void shouldOpenEverythingThatTheReleaseStoredAlthoughTheMigrationIsInterrupted() throws IOException {
-        extractFixture();
-        assertDayIsClean("O1", PAST_DAY);
+        extractFixture("first-release.tar.zst");
+        // The first release could record a wrong day for a replica.
+        TextFiles.write(workingDirectory.resolve("D/data/replica-0-1/trading-day"), "20270108\n");
+
+        assertOpensWhole("D/days/20270108", LocalDate.of(2027, 1, 11), this::interruptMigration);
+    }
+
+    @Test
+    void shouldOpenEverythingThatTheSecondReleaseStored() throws IOException {
+        extractFixture("second-release.tar.zst");
+
+        assertOpensWhole("D/days/20270109", LocalDate.of(2027, 1, 12), () -> {});
+    }
+
+    private void assertOpensWhole(String pastDayDirectory, LocalDate currentDay, Runnable beforeStart)
+            throws IOException {
+        assertDayIsClean("O1", pastDayDirectory);
         assertDayIsClean("O2", "D");
         runWex("journal verify --dir D");
         long fixEntryCount = countFixEntries();
 
-        interruptMigration();
+        beforeStart.run();
         runWex("journal verify --dir D");
         runWex("cluster start --dir D");
 
@@ -42,18 +58,18 @@ class MigrationIT extends SystemTestBase {
         runWex("cluster stop --dir D");
         runWex("cluster start --dir D");
         runWex("admin close --dir D");
-        runWex("admin next-day --dir D 2027-01-12");
+        runWex("admin next-day --dir D " + currentDay.plusDays(1));
 
-        assertDayIsClean("O1", PAST_DAY);
-        assertDayIsClean("O2 O3", "D/days/20270111");
-        runWex("journal verify --dir D/days/20270111");
+        String endedDayDirectory = "D/days/" + currentDay.format(DateTimeFormatter.BASIC_ISO_DATE);
+        assertDayIsClean("O1", pastDayDirectory);
+        assertDayIsClean("O2 O3", endedDayDirectory);
+        runWex("journal verify --dir " + endedDayDirectory);
         assertThat(NodeLogs.mergeTails(workingDirectory)).doesNotContain("damaged");
     }
 
-    /** Also plants the wrong day that the release could record for a replica. */
-    private void extractFixture() throws IOException {
+    private void extractFixture(String fileName) throws IOException {
         Path tarFile = workingDirectory.resolve("fixture.tar");
-        try (InputStream input = new ZstdInputStream(Files.newInputStream(FIXTURE))) {
+        try (InputStream input = new ZstdInputStream(Files.newInputStream(FIXTURES.resolve(fileName)))) {
             Files.copy(input, tarFile);
         }
         Programs.runCommand(new ProcessBuilder("tar", "-xf", tarFile.toString()).directory(workingDirectory.toFile()));
@@ -65,7 +81,6 @@ class MigrationIT extends SystemTestBase {
                 Pattern.compile("\\b30\\d\\d\\b")
                         .matcher(TextFiles.read(clusterFile))
                         .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset)));
-        TextFiles.write(workingDirectory.resolve("D/data/replica-0-1/trading-day"), "20270108\n");
     }
 
     private void interruptMigration() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
@@ -17,18 +18,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleasedClientIT extends SystemTestBase {
     private static final Path FIXTURE = Path.of("src/test/resources/released-client");
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"d91f78b", "fbfc45e"})
     @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void shouldServeTheClientLibraryOfTheFirstRelease() throws IOException {
+    void shouldServeTheClientLibraryOfARelease(String commit) throws IOException {
         createCluster(TINY_CLUSTER);
-        String primaryPid = waitForPrimary().get("pid").asText();
-        Process member = startMember(loadClusterConfig());
+        Process member = startMember(loadClusterConfig(), commit);
 
         try (BufferedReader output = member.inputReader(UTF_8)) {
             assertThat(output.readLine())
@@ -36,22 +38,37 @@ class ReleasedClientIT extends SystemTestBase {
             assertThat(output.readLine()).isEqualTo("volume 40");
             assertThat(output.readLine()).isEqualTo("waiting for a sequenced BUSY");
 
-            // The order in flight waits for the failover, and then expires at the new primary.
-            Programs.runCommand(new ProcessBuilder("kill", "-STOP", primaryPid));
+            // The order in flight waits for the failover, and then expires at the new primary. If it has already
+            // reached a backup, it is accepted instead, and the member needs another failover.
+            while (member.isAlive() && !output.ready()) {
+                pausePrimaryUntilFailover();
+            }
             assertThat(output.readLine()).isEqualTo("drop copy equal true");
         } finally {
             member.destroyForcibly();
-            Programs.runCommand(new ProcessBuilder("kill", "-CONT", primaryPid));
         }
     }
 
-    private static Process startMember(ClusterConfig config) throws IOException {
+    private void pausePrimaryUntilFailover() throws IOException {
+        JsonNode primary = waitForPrimary();
+        sendSignal("STOP", List.of(primary));
+        try {
+            waitForNodes(
+                    1,
+                    hasField("role", "primary")
+                            .and(hasField("pid", primary.get("pid").asLong()).negate()));
+        } finally {
+            sendSignal("CONT", List.of(primary));
+        }
+    }
+
+    private static Process startMember(ClusterConfig config, String commit) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "-Dslf4j.internal.verbosity=ERROR",
                 "-cp",
-                FIXTURE.resolve("wex-client-d91f78b.jar") + File.pathSeparator + listThirdPartyJars(),
+                FIXTURE.resolve("wex-client-" + commit + ".jar") + File.pathSeparator + listThirdPartyJars(),
                 FIXTURE.resolve("ReleasedMember.java").toString(),
                 config.getNodes(NodeKind.GATEWAY)
                         .get(0)
