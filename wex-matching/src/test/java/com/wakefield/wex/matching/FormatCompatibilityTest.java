@@ -19,12 +19,16 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /**
- * The resources and the checksum come from the matcher of commit d91f78b. Its journal has trades with the orders of
- * unfinished mass cancels and sells that only the book values above their notional limit, and then random inputs.
+ * The resources and checksums come from the matchers of commits d91f78b and fbfc45e. The first journal has trades with
+ * the orders of unfinished mass cancels and sells that only the book values above their notional limit, and then random
+ * inputs. The second has a case of each difference between rules 2 and 3 before its random inputs.
  */
 class FormatCompatibilityTest {
     private static final int INPUT_COUNT_AT_SNAPSHOT = 2_213;
     private static final long REPORTS_CRC = 2_787_744_684L;
+
+    private static final int RULES_2_INPUT_COUNT_AT_SNAPSHOT = 1_145;
+    private static final long RULES_2_REPORTS_CRC = 4_015_503_499L;
 
     private final List<ReportCopy> reports = new ArrayList<>();
 
@@ -35,14 +39,36 @@ class FormatCompatibilityTest {
     void shouldReplayAJournalOfRulesVersion1ToTheSameReports() throws IOException {
         applyInputs(engine, 0, Integer.MAX_VALUE);
 
-        CRC32 crc = new CRC32();
-        reports.forEach(report -> crc.update(report.frame()));
-        assertThat(crc.getValue()).isEqualTo(REPORTS_CRC);
+        assertThat(computeReportsCrc()).isEqualTo(REPORTS_CRC);
+    }
+
+    @Test
+    void shouldReplayAJournalOfRulesVersion2ToTheSameReports() throws IOException {
+        for (InputHandler handler : List.of(engine, new ReferenceExchange(ReportCopy.createRecorder(reports)))) {
+            reports.clear();
+            applyInputs(handler, 2, 0, Integer.MAX_VALUE);
+
+            assertThat(computeReportsCrc()).isEqualTo(RULES_2_REPORTS_CRC);
+        }
+    }
+
+    @Test
+    void shouldReachOneStateFromASnapshotOfFormat3AndFromItsJournal() throws IOException {
+        Snapshots.read(engine, readResource("rules-2/snapshot.gz"));
+        assertThat(engine.hasUnfinishedMassCancel()).isTrue();
+        applyInputs(engine, 2, RULES_2_INPUT_COUNT_AT_SNAPSHOT, Integer.MAX_VALUE);
+
+        List<ReportCopy> expectedReports = new ArrayList<>();
+        try (MatchingEngine replayed = new MatchingEngine(ReportCopy.createRecorder(expectedReports))) {
+            applyInputs(replayed, 2, 0, Integer.MAX_VALUE);
+            assertThat(expectedReports).endsWith(reports.toArray(ReportCopy[]::new));
+            assertThat(Snapshots.write(engine)).isEqualTo(Snapshots.write(replayed));
+        }
     }
 
     @Test
     void shouldContinueFromASnapshotOfFormat2InTheMiddleOfMassCancels() throws IOException {
-        Snapshots.read(engine, readResource("snapshot.gz"));
+        Snapshots.read(engine, readResource("rules-1/snapshot.gz"));
         assertThat(engine.hasUnfinishedMassCancel()).isTrue();
 
         applyInputs(engine, INPUT_COUNT_AT_SNAPSHOT, Integer.MAX_VALUE);
@@ -54,7 +80,7 @@ class FormatCompatibilityTest {
 
     @Test
     void shouldReachOneStateFromTheSnapshotAndFromTheJournalWhenTheRulesAreUpgraded() throws IOException {
-        Snapshots.read(engine, readResource("snapshot.gz"));
+        Snapshots.read(engine, readResource("rules-1/snapshot.gz"));
         upgradeRules(engine);
 
         try (MatchingEngine replayed = new MatchingEngine(report -> {})) {
@@ -66,7 +92,7 @@ class FormatCompatibilityTest {
 
     @Test
     void shouldStopTradingWithTheOrdersOfUnfinishedMassCancelsAtTheUpgrade() throws IOException {
-        Snapshots.read(engine, readResource("snapshot.gz"));
+        Snapshots.read(engine, readResource("rules-1/snapshot.gz"));
         upgradeRules(engine);
 
         applyInputs(engine, INPUT_COUNT_AT_SNAPSHOT, INPUT_COUNT_AT_SNAPSHOT + 1);
@@ -76,16 +102,27 @@ class FormatCompatibilityTest {
         assertThat(engine.getRestingOrderCount()).isEqualTo(1);
     }
 
+    private long computeReportsCrc() {
+        CRC32 crc = new CRC32();
+        reports.forEach(report -> crc.update(report.frame()));
+        return crc.getValue();
+    }
+
     private static void upgradeRules(MatchingEngine target) {
         new InputWriter(target)
                 .send(ControlInputs.encodePartitionRules(
                         new PartitionRules(MarketRules.VERSION, 100_000, 200_000, 25_000)));
     }
 
-    /** The timestamp of an input is its number, from 1. */
     private static void applyInputs(InputHandler handler, int skippedCount, int lastInputNumber) throws IOException {
-        UnsafeBuffer inputs = new UnsafeBuffer(readResource("inputs.gz"));
-        Frame input = new Frame().setVersion(1);
+        applyInputs(handler, 1, skippedCount, lastInputNumber);
+    }
+
+    /** The timestamp of an input is its number, from 1. */
+    private static void applyInputs(InputHandler handler, int version, int skippedCount, int lastInputNumber)
+            throws IOException {
+        UnsafeBuffer inputs = new UnsafeBuffer(readResource("rules-" + version + "/inputs.gz"));
+        Frame input = new Frame().setVersion(version);
         int inputNumber = 0;
         for (int offset = 0; offset < inputs.capacity() && inputNumber < lastInputNumber; offset += input.getLength()) {
             input.wrap(inputs, offset);
@@ -96,8 +133,7 @@ class FormatCompatibilityTest {
     }
 
     private static byte[] readResource(String name) throws IOException {
-        try (InputStream input =
-                new GZIPInputStream(FormatCompatibilityTest.class.getResourceAsStream("/rules-1/" + name))) {
+        try (InputStream input = new GZIPInputStream(FormatCompatibilityTest.class.getResourceAsStream("/" + name))) {
             return input.readAllBytes();
         }
     }
