@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,7 @@ import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.LoopbackNetwork;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
+import java.io.PushbackInputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -230,6 +232,17 @@ class WebSocketFeedTest {
     }
 
     @Test
+    void shouldAcceptALoginThatALongSubscriptionFollowsInTheSameWrite() throws Exception {
+        String subscription = SUBSCRIBE + " ".repeat(0x7000 - SUBSCRIBE.length());
+        String frames = "\201" + (char) (0x80 | LOGIN.length()) + "\0\0\0\0" + LOGIN + "\201\376\160\0\0\0\0\0"
+                + subscription + "\210\200\0\0\0\0";
+
+        assertThat(exchangeText(scheme.equals("wss"), formatUpgrade(""), frames.replace('\'', '"')))
+                .contains("logged_in")
+                .doesNotContain("error");
+    }
+
+    @Test
     void shouldExplainThatAnUpgradeIsTooLong() throws Exception {
         String request = formatUpgrade("a: b\r\n".repeat(6_000)).substring(0, 32 * 1024 + 1);
 
@@ -286,14 +299,22 @@ class WebSocketFeedTest {
                 + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n" + extraHeaders + "\r\n";
     }
 
-    /** Sends {@code request}, and returns everything that the relay sends until it closes the connection. */
-    private String exchangeText(boolean usesTls, String request) throws Exception {
+    /**
+     * Sends {@code request}, and any {@code laterRequests} once the response has begun. Returns everything that the
+     * relay sends until it closes the connection.
+     */
+    private String exchangeText(boolean usesTls, String request, String... laterRequests) throws Exception {
         Endpoint endpoint = getWebSocketEndpoint();
         SocketFactory factory = usesTls ? createClientContext().getSocketFactory() : SocketFactory.getDefault();
         FutureTask<byte[]> response = new FutureTask<>(() -> {
             try (Socket socket = factory.createSocket(endpoint.host(), endpoint.port())) {
                 socket.getOutputStream().write(request.getBytes(UTF_8));
-                return socket.getInputStream().readAllBytes();
+                PushbackInputStream input = new PushbackInputStream(socket.getInputStream());
+                for (String laterRequest : laterRequests) {
+                    input.unread(input.read());
+                    socket.getOutputStream().write(laterRequest.getBytes(ISO_8859_1));
+                }
+                return input.readAllBytes();
             }
         });
         new Thread(response).start();

@@ -83,6 +83,11 @@ final class WebSocketCodec {
         return frameDecoder != null;
     }
 
+    /** Returns the length of the input that waits for the end of its TLS record, or for a step of the handshake. */
+    int getUndecryptedBytes() {
+        return tlsHandler == null ? 0 : tlsHandler.getBufferedLength();
+    }
+
     /** Returns the memory that holds an incomplete TLS record and an incomplete WebSocket frame. */
     int getBufferedBytes() {
         return (tlsHandler == null ? 0 : tlsHandler.getBufferCapacity())
@@ -161,6 +166,10 @@ final class WebSocketCodec {
     private static final class TlsHandler extends SslHandler {
         TlsHandler(SSLEngine engine, Executor taskExecutor) {
             super(engine, taskExecutor);
+        }
+
+        int getBufferedLength() {
+            return actualReadableBytes();
         }
 
         int getBufferCapacity() {

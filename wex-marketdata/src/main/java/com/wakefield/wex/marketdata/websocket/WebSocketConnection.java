@@ -122,16 +122,17 @@ final class WebSocketConnection implements ByteConnection.Handler {
     @Override
     public void onInput(ByteBuffer input) {
         remainingInputBytes -= input.remaining();
-        if (remainingInputBytes < 0) {
-            disconnect("no login within the first " + MAX_INPUT_BYTES_BEFORE_LOGIN + " bytes");
-            return;
-        }
+
         boolean wasUpgraded = codec.isUpgraded();
         runCodec(() -> channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input)));
         if (codec.isUpgraded() && !wasUpgraded) {
             remainingInputBytes = MAX_INPUT_BYTES_BEFORE_LOGIN;
         }
         dispatchMessages();
+        // The login may be at the start of this input, or of a TLS record that cannot be decrypted yet.
+        if (!isClosed && remainingInputBytes < -codec.getUndecryptedBytes()) {
+            disconnect("no login within the first " + MAX_INPUT_BYTES_BEFORE_LOGIN + " bytes");
+        }
     }
 
     @Override
