@@ -14,7 +14,10 @@
   <sbe:message name="FeedStatus" id="100" description="From the server, on connection and on every change.">
     <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
     <field name="ready" id="2" type="BooleanType" description="Whether the server has all of its upstream."/>
-    <field name="localOutage" id="3" type="BooleanType" sinceVersion="1" description="Another relay is ready: move now."/>
+    <field name="localOutage" id="3" type="BooleanType" sinceVersion="1" description="Another relay lacks less: move now."/>
+    <field name="missingLength" id="4" type="OptionalUint8" sinceVersion="3"
+      description="This many bytes of the payload are a bitmap of the partitions that the server lacks; 0 if unknown.
+        The rest is a bitmap of the partitions that the client uses, if the move depends on them."/>
   </sbe:message>
 
   <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">

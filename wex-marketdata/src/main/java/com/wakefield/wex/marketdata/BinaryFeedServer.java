@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
@@ -16,7 +17,6 @@ import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.marketdata.link.ChildLink;
 import com.wakefield.wex.marketdata.link.ChildLinks;
 import com.wakefield.wex.marketdata.link.ParentLink;
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ProtocolVersion;
@@ -24,7 +24,6 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
-import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
 import com.wakefield.wex.protocol.codec.OpenRelayLinkDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
@@ -75,7 +74,7 @@ final class BinaryFeedServer implements Acceptor {
     private final Timer heartbeatTimer;
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private int firstCheckedIndex;
-    private Readiness readiness = Readiness.NOT_READY;
+    private Readiness readiness = Readiness.STARTING;
 
     BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.loop = loop;
@@ -92,9 +91,11 @@ final class BinaryFeedServer implements Acceptor {
 
     /** Tells every client whether this node has all of its upstream, so that they can prefer a node that has. */
     void setReadiness(Readiness readiness) {
-        if (this.readiness != readiness) {
+        if (!this.readiness.equals(readiness)) {
             this.readiness = readiness;
             clients.forEach(Client::sendStatus);
+        } else if (readiness.dependsOnSubscriptions()) {
+            clients.forEach(Client::sendStatusIfSubscriptionsChanged);
         }
     }
 
@@ -178,6 +179,7 @@ final class BinaryFeedServer implements Acceptor {
 
         private @Nullable SubscriberSession session;
         private @Nullable ChildLink childLink;
+        private PartitionSet usedPartitions = PartitionSet.NONE;
         private long heartbeatDueNs;
 
         Client(Connection connection, @Nullable Account account, FeedQuotas.@Nullable Reservation reservation) {
@@ -252,12 +254,16 @@ final class BinaryFeedServer implements Acceptor {
             }
         }
 
+        private void sendStatusIfSubscriptionsChanged() {
+            if (!usedPartitions.equals(readiness.getUsedPartitions(session))) {
+                sendStatus();
+            }
+        }
+
         private void sendStatus() {
-            connection
-                    .append(new FeedStatusEncoder())
-                    .tradingDay(tradingDay)
-                    .ready(Booleans.encode(readiness == Readiness.READY))
-                    .localOutage(Booleans.encode(readiness == Readiness.LOCAL_OUTAGE));
+            usedPartitions = readiness.getUsedPartitions(session);
+            DirectBuffer status = readiness.encodeStatus(tradingDay, usedPartitions, connection.getProtocolVersion());
+            connection.appendFrames(status, 0, status.capacity());
             postponeHeartbeat();
         }
 

@@ -17,7 +17,7 @@ record CheckpointFile(ClusterDay day, int partition) {
     static final String NAME = "checkpoint";
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** The point of the journal, and of the ITCH feed, at which a checkpoint was taken. */
     record Header(JournalCursor cursor, ItchCheckpoint itch) {
@@ -35,6 +35,8 @@ record CheckpointFile(ClusterDay day, int partition) {
         output.writeInt(partition);
         output.writeLong(header.cursor().epoch());
         output.writeLong(header.cursor().position());
+        output.writeInt(header.cursor().entryLength());
+        output.writeInt(header.cursor().checksum());
         header.itch().write(output);
         engine.writeSnapshot(output);
     }
@@ -69,7 +71,8 @@ record CheckpointFile(ClusterDay day, int partition) {
         if (!stored.equals(this)) {
             throw new IOException("it is of " + stored.day + ", partition " + stored.partition);
         }
-        Header header = new Header(new JournalCursor(input.readLong(), input.readLong()), ItchCheckpoint.read(input));
+        JournalCursor cursor = new JournalCursor(input.readLong(), input.readLong(), input.readInt(), input.readInt());
+        Header header = new Header(cursor, ItchCheckpoint.read(input));
         engine.readSnapshot(input);
         return header;
     }

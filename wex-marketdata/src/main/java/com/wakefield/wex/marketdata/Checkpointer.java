@@ -13,6 +13,7 @@ import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.RebuildRequiredException;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
 import java.io.DataOutput;
@@ -99,6 +100,15 @@ final class Checkpointer {
         disk.syncDirectory();
     }
 
+    /**
+     * Deletes a checkpoint that does not follow from the journal, and ends this node so that a new one replays that.
+     */
+    void rebuildPublisher() {
+        deleteCheckpoint();
+        throw new RebuildRequiredException(
+                "the last entry of the checkpoint is not in the journal of partition " + node.partition());
+    }
+
     /** Deletes the checkpoint and takes no further one, so that the next start rebuilds the ITCH log. */
     void discardCheckpoints() {
         if (!isDiscarding) {
@@ -123,7 +133,7 @@ final class Checkpointer {
         }
         lastPosition = appliedPosition;
         earliestSaveNs = Long.MAX_VALUE;
-        Header header = new Header(new JournalCursor(entry.getEpoch(), appliedPosition), itchFeed.createCheckpoint());
+        Header header = new Header(JournalCursor.createAfter(entry), itchFeed.createCheckpoint());
         if (engine.getRestingOrderCount() <= MAX_COPIED_ORDER_COUNT) {
             saveCopy(header);
         } else {
@@ -178,7 +188,7 @@ final class Checkpointer {
                 this::loadReplayedEngine,
                 start -> new BackgroundReplay(
                         listener -> new JournalFollower(
-                                loop, cluster, node, start.header().cursor(), listener),
+                                loop, cluster, node, start.header().cursor(), this::rebuildPublisher, listener),
                         worker,
                         start.engine(),
                         header.cursor().position(),

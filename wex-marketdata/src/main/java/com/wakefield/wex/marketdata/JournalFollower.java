@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * Streams a partition's saved journal entries from one replica at a time. It watches the status and the saved position
  * of all three, prefers a backup of the newest epoch so that the primary does no work for market data, and resumes
  * elsewhere at the same position when its source fails or falls behind.
+ *
+ * <p>A start position comes from a file, which may be of another history. So the follower first reads the entry before
+ * it again. Until that has matched, it tells no node that it has seen an entry.
  */
 final class JournalFollower {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
@@ -58,6 +61,9 @@ final class JournalFollower {
         /** The follower has reached the end of the saved entries, or has not been there for too long. */
         void onCurrentChange(boolean current);
 
+        /** The journal has the entry before the start position. */
+        default void onStartVerified() {}
+
         /** A replica serves in {@code epoch}. This precedes any subscription to it. */
         default void onServingEpoch(long epoch) {}
     }
@@ -65,6 +71,8 @@ final class JournalFollower {
     private final EventLoop loop;
     private final String name;
     private final int tradingDay;
+    private final JournalCursor start;
+    private final Runnable onStartMismatch;
     private final Listener listener;
     private final Timer checkTimer;
     private final List<ReplicaLink> links = new ArrayList<>();
@@ -83,13 +91,20 @@ final class JournalFollower {
     private boolean current;
     private boolean readEnabled = true;
 
-    JournalFollower(EventLoop loop, ClusterConfig cluster, NodeConfig node, JournalCursor start, Listener listener) {
+    JournalFollower(
+            EventLoop loop,
+            ClusterConfig cluster,
+            NodeConfig node,
+            JournalCursor start,
+            Runnable onStartMismatch,
+            Listener listener) {
         this.loop = loop;
         this.name = node.name();
         this.tradingDay = cluster.tradingDay();
         this.listener = listener;
-        this.seenEpoch = start.epoch();
-        this.position = start.position();
+        this.start = start;
+        this.onStartMismatch = onStartMismatch;
+        this.position = start.position() - start.entryLength();
         for (NodeConfig replica : cluster.getReplicas(node.partition())) {
             links.add(new ReplicaLink(replica, cluster.getNodeCredentials(node)));
         }
@@ -100,7 +115,11 @@ final class JournalFollower {
     }
 
     SeenEntry getSeenEntry() {
-        return new SeenEntry(seenEpoch, position);
+        return new SeenEntry(seenEpoch, isStartVerified() ? position : 0);
+    }
+
+    boolean isStartVerified() {
+        return position >= start.position();
     }
 
     boolean isCurrent() {
@@ -186,7 +205,7 @@ final class JournalFollower {
     private void updateCurrent() {
         boolean isNearEnd =
                 position >= getHighestSavedPosition() || (current && !history.isBehindBy(position, MAX_CURRENT_LAG_NS));
-        if (current != (isNearEnd && loop.getNowNs() < confirmedUntilNs)) {
+        if (current != (isNearEnd && isStartVerified() && loop.getNowNs() < confirmedUntilNs)) {
             current = !current;
             LOG.info("{}: {} at position {}", name, current ? "current" : "not current", position);
             listener.onCurrentChange(current);
@@ -205,17 +224,35 @@ final class JournalFollower {
                     || entry.getPosition() != position) {
                 throw new ProtocolException("SavedEntries does not have a whole entry for position " + position);
             }
+            boolean precedesStart = !isStartVerified();
+            if (precedesStart && !start.equals(JournalCursor.createAfter(entry))) {
+                rejectStart();
+                return;
+            }
             position = entry.getEndPosition();
             seenEpoch = entry.getEpoch();
             lastProgressNs = loop.getNowNs();
-            listener.onEntry(entry);
+            if (precedesStart) {
+                listener.onStartVerified();
+            } else {
+                listener.onEntry(entry);
+            }
         }
         link.savedPosition = entries.savedPosition();
+        if (!isStartVerified() && link.role == ReplicaRole.PRIMARY && link.savedPosition < start.position()) {
+            rejectStart();
+            return;
+        }
         // A replica that is behind this follower cannot confirm that there are no newer entries.
         if (link.savedPosition >= position) {
             confirmedUntilNs = loop.getNowNs() + MAX_CURRENT_LAG_NS;
         }
         updateCurrent();
+    }
+
+    private void rejectStart() {
+        close();
+        onStartMismatch.run();
     }
 
     private final class ReplicaLink implements ConnectionHandler {
@@ -265,7 +302,10 @@ final class JournalFollower {
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
             role = ReplicaRole.RECOVERING;
-            if (this == source) {
+            if (this == source && !isStartVerified() && reason == DisconnectReason.PROTOCOL_ERROR) {
+                // No entry starts at the position.
+                rejectStart();
+            } else if (this == source) {
                 LOG.info("{}: lost {}: {}", name, replicaName, message);
                 source = null;
                 checkSource();

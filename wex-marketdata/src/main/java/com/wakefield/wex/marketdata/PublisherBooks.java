@@ -103,7 +103,8 @@ final class PublisherBooks implements BookSource {
         return topics.getRequestedDepth(topicIndex) > 0 && orderBooks[topicIndex] != null;
     }
 
-    private void addNewListings() {
+    /** Starts to publish the books that the matcher has listed. */
+    void addNewListings() {
         while (listedBookCount < engine.getBooks().size()) {
             OrderBook book = engine.getBooks().get(listedBookCount++);
             int topicIndex = conflator.findOrAddTopic(book.getSymbol());

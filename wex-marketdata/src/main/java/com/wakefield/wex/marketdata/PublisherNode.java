@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.SeenEntry;
+import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
@@ -58,7 +59,8 @@ public final class PublisherNode implements ManagedNode {
         drain = new ClientDrain(loop);
         recoveryNumber = Recoveries.getRecoveryNumber(start.epoch());
         itchFeed.startSession(recoveryNumber);
-        follower = new JournalFollower(loop, cluster, node, start, new JournalListener());
+        follower =
+                new JournalFollower(loop, cluster, node, start, checkpointer::rebuildPublisher, new JournalListener());
     }
 
     @Override
@@ -115,7 +117,7 @@ public final class PublisherNode implements ManagedNode {
 
     private void onReadiness(Readiness readiness) {
         feedServer.setReadiness(readiness);
-        if (readiness == Readiness.LOCAL_OUTAGE) {
+        if (readiness.isLocalOutage()) {
             itchFeed.disconnectReaders();
         }
     }
@@ -145,6 +147,11 @@ public final class PublisherNode implements ManagedNode {
         }
 
         @Override
+        public void onStartVerified() {
+            books.addNewListings();
+        }
+
+        @Override
         public void onServingEpoch(long epoch) {
             if (Recoveries.getRecoveryNumber(epoch) <= recoveryNumber) {
                 return;
@@ -162,7 +169,7 @@ public final class PublisherNode implements ManagedNode {
         public void onCurrentChange(boolean current) {
             books.setCurrent(current);
             itchFeed.setCurrent(current);
-            readinessMonitor.setHasUpstream(current);
+            readinessMonitor.setMissingPartitions(current ? PartitionSet.NONE : PartitionSet.ALL);
         }
     }
 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.marketdata.link.ParentLink;
@@ -30,6 +31,7 @@ final class ReadinessMonitor {
     private final Timer checkTimer;
     private ClusterConfig cluster;
     private @Nullable FeedConnector probe;
+    private PartitionSet missingPartitions = PartitionSet.ALL;
     private int localOutageCheckCount;
 
     /** Starts as not ready. {@code listener} may get the same value repeatedly. */
@@ -46,17 +48,20 @@ final class ReadinessMonitor {
         this.cluster = cluster;
     }
 
-    void setHasUpstream(boolean hasUpstream) {
-        if (hasUpstream) {
+    void setMissingPartitions(PartitionSet partitions) {
+        if (partitions.equals(missingPartitions)) {
+            return;
+        }
+        missingPartitions = partitions;
+        localOutageCheckCount = 0;
+        if (partitions.isEmpty()) {
             CloseHelper.close(probe);
             probe = null;
-            localOutageCheckCount = 0;
             checkTimer.cancel();
-            listener.accept(Readiness.READY);
         } else if (!checkTimer.isScheduled()) {
             checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
-            listener.accept(Readiness.NOT_READY);
         }
+        listener.accept(new Readiness(partitions, partitions));
     }
 
     private void checkSiblings() {
@@ -75,9 +80,12 @@ final class ReadinessMonitor {
                         throw frame.createUnexpectedTypeException();
                     });
         }
-        boolean isOutageShared = probe.isResponsive() && !probe.isReady();
+        probe.setUsedPartitions(missingPartitions);
+        PartitionSet siblingMissingPartitions = probe.isResponsive() ? probe.getMissingPartitions() : PartitionSet.NONE;
+        boolean isOutageShared = !siblingMissingPartitions.isSmallerOutageThan(missingPartitions, missingPartitions);
         localOutageCheckCount = isOutageShared ? 0 : localOutageCheckCount + 1;
-        listener.accept(
-                localOutageCheckCount < CONFIRMATION_CHECK_COUNT ? Readiness.NOT_READY : Readiness.LOCAL_OUTAGE);
+        listener.accept(new Readiness(
+                missingPartitions,
+                localOutageCheckCount < CONFIRMATION_CHECK_COUNT ? missingPartitions : siblingMissingPartitions));
     }
 }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -15,6 +16,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A node of the fan-out tree. It gets from its parents exactly the symbols and depths that its own subscribers have
@@ -23,6 +25,7 @@ import java.util.List;
 public final class RelayNode implements ManagedNode {
 
     private final NodeConfig node;
+    private final int partitionCount;
     private final List<ParentLink> links = new ArrayList<>();
     private final Conflator conflator;
     private final BinaryFeedServer server;
@@ -33,15 +36,16 @@ public final class RelayNode implements ManagedNode {
     public RelayNode(EventLoop loop, ClusterConfig cluster, NodeConfig node) {
 
         this.node = node;
+        this.partitionCount = cluster.getPartitionCount();
         this.conflator = new Conflator(loop, cluster.listings(), this::onRequestedDepthChange, FeedLimits.DEFAULTS);
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
         this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         this.drain = new ClientDrain(loop);
         this.webSocketServer = new WebSocketFeedServer(loop, cluster, node.getEndpoint(Service.WEBSOCKET), conflator);
         for (List<Endpoint> parents : new FeedTopology(cluster).getParentGroups(node)) {
-            links.add(new ParentLink(
-                    loop, cluster, node, parents, conflator, () -> readinessMonitor.setHasUpstream(hasUpstream())));
+            links.add(new ParentLink(loop, cluster, node, parents, conflator, this::updateReadiness));
         }
+        updateReadiness();
     }
 
     @Override
@@ -73,6 +77,7 @@ public final class RelayNode implements ManagedNode {
     @Override
     public void onConfigChange(ClusterConfig config) {
         readinessMonitor.setCluster(config);
+        conflator.setListings(config.listings());
         server.setAccounts(config.getAccounts(AccessProtocol.FEED));
         webSocketServer.setAccounts(config.getAccounts(AccessProtocol.FEED));
         List<List<Endpoint>> parentGroups = new FeedTopology(config).getParentGroups(node);
@@ -96,9 +101,20 @@ public final class RelayNode implements ManagedNode {
         return links.stream().allMatch(ParentLink::isReady);
     }
 
+    private void updateReadiness() {
+        readinessMonitor.setMissingPartitions(
+                PartitionSet.of(IntStream.range(0, partitionCount).filter(this::lacksPartition)));
+    }
+
+    private boolean lacksPartition(int partition) {
+        return links.get(node.tier() == 1 ? partition : 0)
+                .getMissingPartitions()
+                .contains(partition);
+    }
+
     private void onReadiness(Readiness readiness) {
         server.setReadiness(readiness);
-        webSocketServer.setLocalOutage(readiness == Readiness.LOCAL_OUTAGE);
+        webSocketServer.setReadiness(readiness);
     }
 
     private void onRequestedDepthChange(int topicIndex) {

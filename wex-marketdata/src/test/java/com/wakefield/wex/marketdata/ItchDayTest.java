@@ -112,6 +112,34 @@ class ItchDayTest {
     }
 
     @Test
+    void shouldGiveASnapshotTheTradingStatesThatItchHasAnnounced() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        appendInputs(
+                ControlInputs.encodeHalt(Symbols.ALL, true),
+                CLOSE,
+                ControlInputs.encodeHalt(Symbols.ALL, false),
+                ControlInputs.encodeSymbolRules(Symbols.encode("NEW"), 100_000, 0));
+        String expected = "OSQM" + "Rh".repeat(SYMBOL_COUNT) + "RG";
+        assertThat(describeSnapshot()).isEqualTo(expected);
+
+        feed.tradeFor(1_000);
+        feed.getProcess(PUBLISHER).crash();
+        assertThat(feed.getDisk(PUBLISHER).listFiles()).contains(CheckpointFile.NAME);
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+        assertThat(describeSnapshot()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldRejectATooHighSequenceNumberWithinTwoSeconds() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        SoupReader rejected = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1_000_000);
+        feed.runFor(2_000);
+
+        assertThat(rejected.packets).startsWith("JS");
+    }
+
+    @Test
     void shouldKeepTheMessagesOfADayThatTheFirstVersionStarted() {
         startDay(1, CLOSE);
 

@@ -39,6 +39,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -68,6 +69,7 @@ final class MockPartition {
     private final List<Long> orderSymbols = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long endPosition;
+    private int lastChecksum;
     private long timeNs = 1_799_418_600_000_000_000L;
 
     private record BookKey(long symbol, long sequence, int depth) {}
@@ -99,6 +101,16 @@ final class MockPartition {
             appendInput(
                     new SymbolRulesInputEncoder(), input -> input.symbol(symbol).referencePrice(100_000));
             recordTrueBook(symbol);
+        }
+    }
+
+    /** Serves each frame of {@code inputs} as an entry of {@code version}. */
+    MockPartition(DirectBuffer inputs, int version) {
+        symbols = List.of();
+        Frame input = new Frame();
+        for (int offset = 0; offset < inputs.capacity(); offset += input.getLength()) {
+            appendEntry(
+                    new UnsafeBuffer(inputs, offset, input.wrap(inputs, offset).getLength()), version);
         }
     }
 
@@ -197,6 +209,9 @@ final class MockPartition {
         entry.putLong(LogRecord.EPOCH_OFFSET, 1, LITTLE_ENDIAN);
         entry.putLong(LogRecord.TIMESTAMP_OFFSET, timeNs + endPosition, LITTLE_ENDIAN);
         entry.putBytes(LogRecord.HEADER_LENGTH, input, 0, input.capacity());
+        entry.putInt(LogRecord.PREVIOUS_CHECKSUM_OFFSET, lastChecksum, LITTLE_ENDIAN);
+        lastChecksum = Arrays.hashCode(entry.byteArray());
+        entry.putInt(LogRecord.CHECKSUM_OFFSET, lastChecksum, LITTLE_ENDIAN);
         new LogRecord().wrap(entry, 0).forEachInput(new Frame(), reference);
         entries.put(endPosition, entry);
         endPosition += entry.capacity();
@@ -229,6 +244,7 @@ final class MockPartition {
         private ReplicaRole role;
         private long epoch = 1;
         private long lastSubscribedPosition = -1;
+        private long lastSeenEpoch;
         private long maxSavedPosition = Long.MAX_VALUE;
 
         MockReplica(EventLoop loop, NodeConfig node, ReplicaRole role) {
@@ -241,6 +257,10 @@ final class MockPartition {
 
         int getSubscriberCount() {
             return positions.size();
+        }
+
+        long getLastSeenEpoch() {
+            return lastSeenEpoch;
         }
 
         long getLastSubscribedPosition() {
@@ -288,6 +308,7 @@ final class MockPartition {
             if (frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
                 lastSubscribedPosition =
                         frame.decode(new SubscribeJournalDecoder()).position();
+                lastSeenEpoch = frame.decode(new SubscribeJournalDecoder()).seenEpoch();
                 positions.put(connection, lastSubscribedPosition);
             }
             sendSavedPosition(connection);
@@ -315,6 +336,10 @@ final class MockPartition {
                     count < ENTRIES_PER_MS && position < getSavedPosition() && role != ReplicaRole.RECOVERING;
                     count++) {
                 UnsafeBuffer entry = entries.get(position);
+                if (entry == null) {
+                    connection.disconnect(DisconnectReason.PROTOCOL_ERROR, "no entry starts at position " + position);
+                    break;
+                }
                 connection
                         .append(new SavedEntriesEncoder(), entry, 0, entry.capacity())
                         .savedPosition(getSavedPosition());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.Side;
@@ -88,6 +89,15 @@ class PublisherNodeTest {
         feed.getProcess(PUBLISHER).getHost().losePower();
 
         assertThat(restartAlone()).isGreaterThan(feed.partition.getEndPosition() / 2);
+    }
+
+    @Test
+    void shouldResumeFromACheckpointWhoseEntryHasSurvivedARecovery() {
+        feed.tradeFor(3_000);
+        Stream.of(PUBLISHER, "publisher-0-1").map(feed::getProcess).forEach(SimulatedProcess::crash);
+        feed.getProcess("replica-0-0").execute(() -> feed.getReplica(0).setEpoch(Recoveries.moveCounter(2, 1)));
+
+        assertThat(restartAlone()).isPositive();
     }
 
     @Test

@@ -24,6 +24,7 @@ final class SimulatedFeed implements AutoCloseable {
     final ClusterConfig cluster;
     final MockPartition partition;
 
+    private final MockPartition secondPartition = new MockPartition(List.of(TestClusters.SECOND_PARTITION_LISTING));
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<String, ManagedNode> nodes = new LinkedHashMap<>();
     private final Map<String, MockPartition.MockReplica> replicas = new LinkedHashMap<>();
@@ -33,9 +34,13 @@ final class SimulatedFeed implements AutoCloseable {
     }
 
     SimulatedFeed(long seed, MockPartition partition, Integer... relaysPerTier) {
+        this(seed, partition, TestClusters.createCluster(List.of(relaysPerTier)));
+    }
+
+    SimulatedFeed(long seed, MockPartition partition, ClusterConfig cluster) {
         this.partition = partition;
         simulation = new Simulation(seed);
-        cluster = TestClusters.createCluster(List.of(relaysPerTier));
+        this.cluster = cluster;
         cluster.nodes().forEach(node -> startNode(node.name()));
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
     }
@@ -56,7 +61,7 @@ final class SimulatedFeed implements AutoCloseable {
             case REPLICA ->
                 replicas.put(
                         name,
-                        partition
+                        (config.partition() == 0 ? partition : secondPartition)
                         .new MockReplica(
                                 loop, config, name.equals("replica-0-0") ? ReplicaRole.PRIMARY : ReplicaRole.BACKUP));
             case PUBLISHER -> addNode(name, new PublisherNode(loop, getDisk(name), cluster, config));

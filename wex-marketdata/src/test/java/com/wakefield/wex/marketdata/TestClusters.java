@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.Credentials;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Configurations of one partition with two publishers and ten symbols. */
 final class TestClusters {
@@ -23,6 +24,7 @@ final class TestClusters {
     static final List<Listing> LISTINGS = Listings.assignPartitions(Listings.generate(10), 1);
     static final List<Long> SYMBOLS =
             LISTINGS.stream().map(listing -> Symbols.encode(listing.symbol())).toList();
+    static final Listing SECOND_PARTITION_LISTING = new Listing("OTHER", 100_000, 1, 1);
     static final long ACME = Symbols.encode("ACME");
     static final int CHECKPOINT_INTERVAL_BYTES = 50_000;
 
@@ -35,8 +37,17 @@ final class TestClusters {
 
     /** Returns a cluster in which each node has a host of its own name. */
     static ClusterConfig createCluster(List<Integer> relaysPerTier) {
+        return createCluster(relaysPerTier, 1);
+    }
+
+    /** With a {@code partitionCount} of 2, the second partition has {@link #SECOND_PARTITION_LISTING}. */
+    static ClusterConfig createCluster(List<Integer> relaysPerTier, int partitionCount) {
+        List<Listing> listings = Stream.concat(LISTINGS.stream(), Stream.of(SECOND_PARTITION_LISTING))
+                .filter(listing -> listing.partition() < partitionCount)
+                .toList();
         List<NodeConfig> nodes = new ArrayList<>();
-        for (NodeConfig node : NodePlanner.planNodes(new NodeCounts(1, 1, 2, relaysPerTier), List.of("host"), 1_000)) {
+        for (NodeConfig node :
+                NodePlanner.planNodes(new NodeCounts(partitionCount, 1, 2, relaysPerTier), List.of("host"), 1_000)) {
             nodes.add(new NodeConfig(
                     node.name(), node.kind(), node.name(), node.ports(), node.partition(), node.tier(), 1));
         }
@@ -47,6 +58,6 @@ final class TestClusters {
         ClusterSettings settings = SettingsTable.replaceValue(
                 ClusterSettings.DEFAULTS, "snapshot_interval_bytes", Integer.toString(CHECKPOINT_INTERVAL_BYTES));
         settings = SettingsTable.replaceValue(settings, "reserved_orders", "0");
-        return new ClusterConfig(MockPartition.TRADING_DAY, settings, nodes, LISTINGS, accounts, SECRET);
+        return new ClusterConfig(MockPartition.TRADING_DAY, settings, nodes, listings, accounts, SECRET);
     }
 }

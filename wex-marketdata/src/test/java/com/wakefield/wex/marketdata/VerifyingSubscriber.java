@@ -27,6 +27,7 @@ final class VerifyingSubscriber implements FeedListener {
     long lastChangedSinceNs;
 
     private final MockPartition partition;
+
     private final int depth;
     private final Map<Long, Long> sequences = new HashMap<>();
 
@@ -61,6 +62,9 @@ final class VerifyingSubscriber implements FeedListener {
 
     @Override
     public void onBook(Book book, long changedSinceNs) {
+        if (book.getSymbol() == Symbols.encode(TestClusters.SECOND_PARTITION_LISTING.symbol())) {
+            return;
+        }
         assertThat(book.toString()).isEqualTo(partition.findTrueBook(book.getSymbol(), book.getSequence(), depth));
         assertThat(book.getSequence()).isGreaterThanOrEqualTo(sequences.getOrDefault(book.getSymbol(), 0L));
         sequences.put(book.getSymbol(), book.getSequence());

@@ -30,8 +30,11 @@ final class JournalStream {
         if (subscription.position() < 0) {
             throw new ProtocolException("position " + subscription.position() + " is negative");
         }
-        replica.verifySeenEntry(
-                subscription.epoch(), new JournalEnd(subscription.seenEpoch(), subscription.position()));
+        boolean isPositionUnverified = subscription.seenEpoch() == 0;
+        if (!isPositionUnverified) {
+            replica.verifySeenEntry(
+                    subscription.epoch(), new JournalEnd(subscription.seenEpoch(), subscription.position()));
+        }
         this.replica = replica;
         this.connection = connection;
         this.pacingTimer = loop.createTimer(() -> {});
@@ -39,6 +42,9 @@ final class JournalStream {
                 subscription.position(),
                 (entries, offset, length) ->
                         connection.append(encoder, entries, offset, length).savedPosition(replica.getSavedPosition()));
+        if (isPositionUnverified) {
+            cursor.markPositionUnverified();
+        }
         connection.append(encoder).savedPosition(replica.getSavedPosition());
     }
 

@@ -28,6 +28,7 @@ import com.wakefield.wex.transport.EndpointRedirects;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.RebuildRequiredException;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
@@ -118,8 +119,8 @@ final class NodeRunner {
             loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
             long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
             loop.runUntil(() -> !hasEnded || node.hasFinishedDay() || loop.getNowNs() >= deadlineNs, spinNs);
-        } catch (DataDeletedException e) {
-            LOG.error("{}; starting again to rebuild this replica from its peers", e.getMessage());
+        } catch (DataDeletedException | RebuildRequiredException e) {
+            LOG.error("{}; starting again to rebuild this node from the replicas", e.getMessage());
             hasLostData = true;
         }
         if (!hasEnded && !hasLostData) {

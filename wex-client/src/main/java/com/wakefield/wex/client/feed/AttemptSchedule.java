@@ -23,6 +23,7 @@ final class AttemptSchedule {
 
     private final FailoverOptions options;
     private long backoffNs = MIN_BACKOFF_NS;
+    private int failureCount;
 
     /** Starts at 0, so that a slow start does not move a client away from its preferred server. */
     private int remainingFastRetryCount;
@@ -44,9 +45,9 @@ final class AttemptSchedule {
                 ATTEMPT_TIMEOUT_FACTOR * options.silenceTimeoutNs(), Math.min(backoffNs, options.probeIntervalNs()));
     }
 
-    /** Returns whether an attempt has failed during this outage. */
-    boolean hasFailure() {
-        return backoffNs > MIN_BACKOFF_NS;
+    /** Returns the number of attempts that have failed during this outage. */
+    int getFailureCount() {
+        return failureCount;
     }
 
     boolean tryConsumeFastRetry() {
@@ -58,10 +59,12 @@ final class AttemptSchedule {
     }
 
     void onFailure() {
+        failureCount++;
         backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     }
 
     void onOutageEnd() {
+        failureCount = 0;
         backoffNs = MIN_BACKOFF_NS;
         remainingFastRetryCount = FAST_RETRY_COUNT;
     }

@@ -18,6 +18,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,9 @@ public final class FeedConnector implements AutoCloseable {
         /** The result of {@link #isReady} has changed. */
         default void onReadyChange(boolean ready) {}
 
+        /** The result of {@link #getMissingPartitions} may have changed. */
+        default void onStateChange() {}
+
         /** A connection or an attempt has failed. */
         default void onConnectionError(Endpoint server, DisconnectReason reason, String message) {}
     }
@@ -80,6 +84,7 @@ public final class FeedConnector implements AutoCloseable {
     private List<Endpoint> servers;
     private @Nullable Link active;
     private @Nullable Link candidate;
+    private PartitionSet usedPartitions = PartitionSet.NONE;
     private int nextServerIndex;
     private int overdueCheckCount;
     private boolean readEnabled = true;
@@ -125,6 +130,16 @@ public final class FeedConnector implements AutoCloseable {
         return ready;
     }
 
+    /** Returns the partitions whose feed the server lacks, or all without a responsive server. */
+    public PartitionSet getMissingPartitions() {
+        return active == null || active.silent ? PartitionSet.ALL : active.missingPartitions;
+    }
+
+    /** Also prefers a server that lacks fewer of {@code partitions}, whatever else it lacks. */
+    public void setUsedPartitions(PartitionSet partitions) {
+        usedPartitions = partitions;
+    }
+
     /** Replaces the servers of later attempts. */
     public void setServers(List<Endpoint> servers) {
         this.servers = servers;
@@ -168,8 +183,9 @@ public final class FeedConnector implements AutoCloseable {
             return;
         }
 
-        // A silent server may have lost power and restarted, so it gets its turn once another attempt has failed.
-        boolean retriesActiveServer = active != null && active.silent && schedule.hasFailure();
+        // A silent server may have lost power and restarted, so it gets its turn once the other servers have failed.
+        boolean retriesActiveServer =
+                active != null && active.silent && schedule.getFailureCount() >= servers.size() - 1;
         if (active != null
                 && !retriesActiveServer
                 && servers.get(nextServerIndex).equals(active.server)) {
@@ -215,6 +231,8 @@ public final class FeedConnector implements AutoCloseable {
             if (silent) {
                 long nowNs = loop.getNowNs();
                 active.resumeDeadlineNs = active.awaitsPong ? nowNs : nowNs + handler.onSilence(nowNs);
+                // Earlier attempts only probed for a better server, and say nothing about this outage.
+                schedule.onOutageEnd();
                 handler.onInterrupt();
             } else {
                 handler.onResume();
@@ -237,6 +255,7 @@ public final class FeedConnector implements AutoCloseable {
         if (ready != wasReady) {
             handler.onReadyChange(ready);
         }
+        handler.onStateChange();
     }
 
     private long drawAttemptDelayNs() {
@@ -254,6 +273,8 @@ public final class FeedConnector implements AutoCloseable {
         private final Connection connection;
         private final FeedPingDecoder pingDecoder = new FeedPingDecoder();
         private final FeedPongEncoder pongEncoder = new FeedPongEncoder();
+        private PartitionSet missingPartitions = PartitionSet.ALL;
+        private PartitionSet subscribedPartitions = PartitionSet.NONE;
         private boolean serverReady;
         private boolean hasLocalOutage;
         private boolean silent;
@@ -291,6 +312,7 @@ public final class FeedConnector implements AutoCloseable {
         public void onClose(Connection source, DisconnectReason reason, String message) {
             if (this == active) {
                 active = null;
+                schedule.onOutageEnd();
                 handler.onInterrupt();
             } else if (this == candidate) {
                 candidate = null;
@@ -312,19 +334,42 @@ public final class FeedConnector implements AutoCloseable {
 
         private void onStatus(Frame frame) {
             FeedStatusDecoder status = frame.decode(new FeedStatusDecoder());
+            if (this == active && !hasLocalOutage && Booleans.decode(status.localOutage())) {
+                schedule.onOutageEnd();
+            }
             hasLocalOutage = Booleans.decode(status.localOutage());
             serverReady = Booleans.decode(status.ready());
+            decodePartitions(frame, status);
             if (status.tradingDay() != tradingDay) {
                 connection.disconnect(
                         DisconnectReason.LOGIN_REJECTED,
                         "the server's trading day is " + status.tradingDay() + ", expected " + tradingDay);
-            } else if (this == candidate && (serverReady || active == null || active.silent)) {
+            } else if (this == candidate && isBetterThanActive()) {
                 activate();
             } else if (this == candidate) {
                 connection.disconnect(DisconnectReason.CLOSED, "the server is not ready");
             } else {
                 onStateChange();
             }
+        }
+
+        private void decodePartitions(Frame frame, FeedStatusDecoder status) {
+            byte[] bitmaps = new byte[frame.getPayloadLength(status)];
+            frame.getBuffer().getBytes(frame.getPayloadOffset(status), bitmaps);
+            int missingLength = Math.min(status.missingLength(), bitmaps.length);
+            subscribedPartitions = PartitionSet.decode(Arrays.copyOfRange(bitmaps, missingLength, bitmaps.length));
+            missingPartitions = !serverReady && missingLength == 0
+                    ? PartitionSet.ALL
+                    : PartitionSet.decode(Arrays.copyOf(bitmaps, missingLength));
+        }
+
+        private boolean isBetterThanActive() {
+            return serverReady
+                    || active == null
+                    || active.silent
+                    || missingPartitions.isSmallerOutageThan(
+                            active.missingPartitions,
+                            usedPartitions.isEmpty() ? active.subscribedPartitions : usedPartitions);
         }
 
         private void activate() {

@@ -47,6 +47,11 @@ public final class BookRecords {
         return (1L << (BIDS_WORD + WORDS_PER_LEVEL * depth)) - 1;
     }
 
+    /** Returns whether {@code value}, as word {@code wordIndex} of a record, marks the book as stale. */
+    public static boolean isStaleMark(int wordIndex, long value) {
+        return wordIndex == STATE_WORD && (value & STALE_BIT) != 0;
+    }
+
     public long getWord(int topicIndex, int wordIndex) {
         return words[topicIndex * WORD_COUNT + wordIndex];
     }

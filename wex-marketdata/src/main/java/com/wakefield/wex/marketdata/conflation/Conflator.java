@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
@@ -26,6 +27,7 @@ public final class Conflator {
     private final Set<SubscriberSession> waitingSessions = new LinkedHashSet<>();
     private final BitSet awaitedTopics = new BitSet();
     private final Set<SubscriptionRequests> listingListeners = new LinkedHashSet<>();
+    private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(Integer.MIN_VALUE);
     private long changeCount;
 
     /** The index of a topic is that of its symbol in {@code listings}. */
@@ -36,6 +38,12 @@ public final class Conflator {
         this.scheduler = new RoundScheduler(loop);
         this.requestScheduler = new RequestScheduler(loop);
         listings.forEach(listing -> topics.addTopic(Symbols.encode(listing.symbol())));
+        setListings(listings);
+    }
+
+    /** Records the partition of each symbol. */
+    public void setListings(List<Listing> listings) {
+        listings.forEach(listing -> partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition()));
     }
 
     public BookTopics getTopics() {
@@ -115,6 +123,11 @@ public final class Conflator {
     public SubscriberSession openSession(
             Conflation conflation, EncodingCache encodings, UpdateSink sink, FeedQuotas.Reservation reservation) {
         return new SubscriberSession(loop, this, conflation, encodings, sink, reservation);
+    }
+
+    /** Returns the partition of a topic, or a negative number if no listing has named it. */
+    int getPartition(int topicIndex) {
+        return (int) partitionsBySymbol.get(topics.getSymbol(topicIndex));
     }
 
     RequestScheduler getRequestScheduler() {

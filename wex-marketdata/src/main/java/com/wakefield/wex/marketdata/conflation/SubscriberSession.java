@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what one subscriber is sent, and when. It stores the version of each book that it last sent, and no updates,
@@ -36,6 +39,9 @@ public final class SubscriberSession {
     private final CreditWindow window;
     private final SubscriptionTable subscriptions = new SubscriptionTable();
     private final SubscriptionRequests requests;
+    /** Null after the subscriptions have changed. */
+    private @Nullable PartitionSet partitions;
+
     private int nextRow;
     private int roundRemainingCount;
     private long lastRoundNs;
@@ -81,6 +87,16 @@ public final class SubscriberSession {
         }
     }
 
+    /** Returns the partitions of the subscribed symbols. */
+    public PartitionSet getPartitions() {
+        if (partitions == null) {
+            partitions = PartitionSet.of(IntStream.range(0, subscriptions.getRowCount())
+                    .map(row -> conflator.getPartition(subscriptions.getTopicIndex(row)))
+                    .filter(partition -> partition >= 0));
+        }
+        return partitions;
+    }
+
     public boolean hasCredit() {
         return window.hasCredit();
     }
@@ -117,6 +133,7 @@ public final class SubscriberSession {
         subscriptions.requireImage(row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence);
         scheduleImageScan();
         if (row == NO_ROW) {
+            partitions = null;
             topics.changeSubscription(topicIndex, 0, depth);
             restartUnfinishedRound();
         }
@@ -170,6 +187,7 @@ public final class SubscriberSession {
     private void removeRow(int row) {
         topics.changeSubscription(subscriptions.getTopicIndex(row), depth, 0);
         subscriptions.removeRow(row);
+        partitions = null;
         restartUnfinishedRound();
     }
 

@@ -16,21 +16,33 @@ import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
  * symbol is halted, and system events tell whether the market is open, so the close halts no symbol.
  */
 final class DayAnnouncer {
+    private static final char HALTED = 'H';
+    private static final char TRADING = 'T';
+    private static final char UNANNOUNCED = '-';
+
     private final MatchingEngine engine;
     private final ItchEncoder encoder;
+    /** By listing index, the state in the last trading action. The books can differ from it after the close. */
+    private final StringBuilder tradingStates;
+
     private DayState state;
     private int announcedBookCount;
 
-    /** {@code state} must correspond to that of {@code engine}. */
-    DayAnnouncer(MatchingEngine engine, ItchEncoder encoder, DayState state) {
+    /** {@code start} must correspond to the state of {@code engine}. */
+    DayAnnouncer(MatchingEngine engine, ItchEncoder encoder, ItchCheckpoint start) {
         this.engine = engine;
         this.encoder = encoder;
-        this.state = state;
+        this.state = start.getDayState();
+        this.tradingStates = new StringBuilder(start.getTradingStates());
         this.announcedBookCount = engine.getBooks().size();
     }
 
     DayState getState() {
         return state;
+    }
+
+    String getTradingStates() {
+        return tradingStates.toString();
     }
 
     /** Sets the time of the following messages. */
@@ -67,7 +79,7 @@ final class DayAnnouncer {
 
     void onStatusChanged(OrderBook book) {
         if (state.phase() == Phase.OPEN || state.isFirstVersion()) {
-            encoder.writeTradingAction(book, isHalted(book));
+            announceTradingState(book);
         }
     }
 
@@ -76,8 +88,9 @@ final class DayAnnouncer {
         target.writeSystemEvents(state.phase().getEventCodes());
         for (OrderBook book : engine.getBooks()) {
             target.writeDirectory(book);
-            if (state.hasOpened()) {
-                target.writeTradingAction(book, isHalted(book));
+            int index = book.getListingIndex();
+            if (index < tradingStates.length() && tradingStates.charAt(index) != UNANNOUNCED) {
+                target.writeTradingAction(book, tradingStates.charAt(index) == HALTED);
             }
         }
     }
@@ -99,7 +112,7 @@ final class DayAnnouncer {
             enterPhase(Phase.CLOSED, "M");
         } else if (!isClosed && (state.phase() == Phase.PRE_OPEN || state.phase() == Phase.CLOSED)) {
             if (!state.isFirstVersion()) {
-                engine.getBooks().forEach(book -> encoder.writeTradingAction(book, isHalted(book)));
+                engine.getBooks().forEach(this::announceTradingState);
             }
             enterPhase(Phase.OPEN, "Q");
         }
@@ -114,6 +127,14 @@ final class DayAnnouncer {
     private void enterPhase(Phase phase, String eventCodes) {
         state = state.withPhase(phase);
         encoder.writeSystemEvents(eventCodes);
+    }
+
+    private void announceTradingState(OrderBook book) {
+        while (tradingStates.length() <= book.getListingIndex()) {
+            tradingStates.append(UNANNOUNCED);
+        }
+        tradingStates.setCharAt(book.getListingIndex(), isHalted(book) ? HALTED : TRADING);
+        encoder.writeTradingAction(book, isHalted(book));
     }
 
     private boolean isHalted(OrderBook book) {

@@ -53,11 +53,15 @@ record ItchBlocks(ClusterDay day, int partition) {
 
     /** Returns whether {@code block} is intact, and of this cluster, day and partition. */
     boolean isValid(ByteBuffer block) {
-        return block.getInt(0) == computeChecksum(block)
+        return getChecksum(block) == computeChecksum(block)
                 && block.getInt(VERSION_OFFSET) == FORMAT_VERSION
                 && block.getLong(CLUSTER_ID_OFFSET) == day.clusterId()
                 && block.getInt(DAY_COUNTER_OFFSET) == day.dayCounter()
                 && block.getInt(PARTITION_OFFSET) == partition;
+    }
+
+    static int getChecksum(ByteBuffer block) {
+        return block.getInt(0);
     }
 
     static long getFirstSequence(ByteBuffer block) {

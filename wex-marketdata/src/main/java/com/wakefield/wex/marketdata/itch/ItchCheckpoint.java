@@ -9,33 +9,38 @@ import java.io.IOException;
 
 /** The state of an {@link ItchFeed} between two journal entries, from which a restarted publisher can continue. */
 public final class ItchCheckpoint {
-    public static final ItchCheckpoint START = new ItchCheckpoint(ItchLog.Position.START, DayState.START);
+    public static final ItchCheckpoint START = new ItchCheckpoint(ItchLog.Position.START, DayState.START, "");
 
     private final ItchLog.Position position;
     private final DayState dayState;
+    private final String tradingStates;
 
-    ItchCheckpoint(ItchLog.Position position, DayState dayState) {
+    ItchCheckpoint(ItchLog.Position position, DayState dayState, String tradingStates) {
         this.position = position;
         this.dayState = dayState;
+        this.tradingStates = tradingStates;
     }
 
     public static ItchCheckpoint read(DataInput input) throws IOException {
         return new ItchCheckpoint(
-                new ItchLog.Position(input.readLong(), input.readLong()),
+                new ItchLog.Position(input.readLong(), input.readLong(), input.readInt()),
                 new DayState(
                         DayState.Phase.valueOf(input.readUTF()),
                         input.readBoolean(),
-                        new UtcOffsets(input.readInt(), input.readLong(), input.readInt())));
+                        new UtcOffsets(input.readInt(), input.readLong(), input.readInt())),
+                input.readUTF());
     }
 
     public void write(DataOutput output) throws IOException {
         output.writeLong(position.blockCount());
         output.writeLong(position.nextSequence());
+        output.writeInt(position.checksum());
         output.writeUTF(dayState.phase().name());
         output.writeBoolean(dayState.isFirstVersion());
         output.writeInt(dayState.utcOffsets().offsetSeconds());
         output.writeLong(dayState.utcOffsets().transitionNs());
         output.writeInt(dayState.utcOffsets().nextOffsetSeconds());
+        output.writeUTF(tradingStates);
     }
 
     /** Throws an UncheckedIOException unless the log on {@code disk} is of that day and partition, and reaches here. */
@@ -49,5 +54,9 @@ public final class ItchCheckpoint {
 
     DayState getDayState() {
         return dayState;
+    }
+
+    String getTradingStates() {
+        return tradingStates;
     }
 }

@@ -62,7 +62,7 @@ public final class ItchFeed implements AutoCloseable {
         ItchBlocks format = new ItchBlocks(cluster.day(), node.partition());
         this.log = new ItchLog(loop, disk, node.name(), format, start.getPosition(), listener);
         this.encoder = new ItchEncoder(engine.getBooks(), log);
-        this.announcer = new DayAnnouncer(engine, encoder, start.getDayState());
+        this.announcer = new DayAnnouncer(engine, encoder, start);
         this.snapshots = new GlimpseSnapshots(loop, node.name(), engine, log, announcer);
         this.itchServer = new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, this::tryOpenLog);
         this.glimpseServer = new SoupServer(
@@ -122,7 +122,7 @@ public final class ItchFeed implements AutoCloseable {
 
     /** Returns the present state. It can be resumed from once a later {@link #sync} has completed. */
     public ItchCheckpoint createCheckpoint() {
-        return new ItchCheckpoint(log.flush(), announcer.getState());
+        return new ItchCheckpoint(log.flush(), announcer.getState(), announcer.getTradingStates());
     }
 
     /** Makes the messages of the earlier checkpoints durable, and then runs {@code onComplete}. */

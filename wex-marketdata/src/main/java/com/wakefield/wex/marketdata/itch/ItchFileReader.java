@@ -83,7 +83,7 @@ final class ItchFileReader {
         return block;
     }
 
-    private static UncheckedIOException createException(long blockIndex, String problem) {
+    static UncheckedIOException createException(long blockIndex, String problem) {
         String message = "block " + blockIndex + " of " + ItchLog.FILE_NAME + " " + problem;
         return new UncheckedIOException(message, new IOException(message));
     }

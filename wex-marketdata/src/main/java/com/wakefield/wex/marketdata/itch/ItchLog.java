@@ -41,11 +41,12 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private long writtenBlockCount;
     private long sealedBlockCount;
     private long nextSequence;
+    private int lastSealedChecksum;
     private boolean ended;
 
-    /** A block boundary. */
-    record Position(long blockCount, long nextSequence) {
-        static final Position START = new Position(0, 1);
+    /** A block boundary. {@code checksum} is that of the block before it. */
+    record Position(long blockCount, long nextSequence, int checksum) {
+        static final Position START = new Position(0, 1, 0);
     }
 
     private record Block(ByteBuffer bytes, ByteBuffer view) {}
@@ -70,6 +71,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
         this.writtenBlockCount = start.blockCount();
         this.sealedBlockCount = start.blockCount();
         this.nextSequence = start.nextSequence();
+        this.lastSealedChecksum = start.checksum();
         this.openBlock = startBlock();
     }
 
@@ -79,8 +81,11 @@ final class ItchLog implements PacketSink, AutoCloseable {
     static void requirePosition(Disk disk, ItchBlocks format, Position position) {
         if (position.blockCount() > 0) {
             try (DiskFile file = disk.open(FILE_NAME)) {
-                new ItchFileReader(file, format)
-                        .readChunk(position.nextSequence(), position.blockCount() - 1, position.blockCount());
+                ByteBuffer block = new ItchFileReader(file, format).readBlock(position.blockCount() - 1);
+                if (ItchBlocks.getChecksum(block) != position.checksum()) {
+                    throw ItchFileReader.createException(
+                            position.blockCount() - 1, "has other messages than at the checkpoint");
+                }
             }
         }
     }
@@ -104,7 +109,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
         if (openBlock.position() > HEADER_LENGTH) {
             sealBlock();
         }
-        return new Position(sealedBlockCount, nextSequence);
+        return new Position(sealedBlockCount, nextSequence, lastSealedChecksum);
     }
 
     /** Makes the flushed packets durable, and then runs {@code onComplete}. */
@@ -154,6 +159,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
 
     private void sealBlock() {
         ItchBlocks.sealBlock(openBlock, nextSequence);
+        lastSealedChecksum = ItchBlocks.getChecksum(openBlock);
         ByteBuffer bytes = openBlock.slice(0, BLOCK_LENGTH);
         long fileOffset = sealedBlockCount++ * BLOCK_LENGTH;
         writeWorker.execute(() -> file.write(bytes, fileOffset), this::onBlockWritten);

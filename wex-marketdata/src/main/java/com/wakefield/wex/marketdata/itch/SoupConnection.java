@@ -21,8 +21,11 @@ final class SoupConnection implements ByteConnection.Handler {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
     private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(15);
 
-    /** How long a login waits for its sequence number, since a standby can be slightly behind a failed publisher. */
-    private static final long SEQUENCE_TIMEOUT_NS = SECONDS.toNanos(2);
+    /**
+     * How long a login waits for its sequence number, since a standby can be slightly behind a failed publisher. The
+     * rejection has to arrive within 2 s.
+     */
+    private static final long SEQUENCE_TIMEOUT_NS = MILLISECONDS.toNanos(1_900);
 
     /** A reader closes at End of Session. Closing first could reset the connection before it has read that far. */
     private static final long END_OF_SESSION_TIMEOUT_NS = SECONDS.toNanos(2);
@@ -39,6 +42,7 @@ final class SoupConnection implements ByteConnection.Handler {
     private final SoupServer server;
     private final ByteConnection connection;
     private final Timer checkTimer;
+    private final Timer sequenceTimer;
     private @Nullable PacketCursor cursor;
     private @Nullable Account account;
     private Quota.@Nullable Lease lease;
@@ -53,6 +57,7 @@ final class SoupConnection implements ByteConnection.Handler {
         this.server = server;
         this.connection = new ByteConnection(socket, this);
         this.checkTimer = loop.createTimer(this::checkTimeouts);
+        this.sequenceTimer = loop.createTimer(this::rejectSequence);
         checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
         setDeadline(IDLE_TIMEOUT_NS);
     }
@@ -109,6 +114,7 @@ final class SoupConnection implements ByteConnection.Handler {
     @Override
     public void onClose() {
         checkTimer.cancel();
+        sequenceTimer.cancel();
         if (cursor != null) {
             cursor.close();
         }
@@ -155,7 +161,8 @@ final class SoupConnection implements ByteConnection.Handler {
             account = loginAccount;
             server.addReader(this);
             requestedSequence = sequence.isEmpty() ? 0 : Long.parseLong(sequence);
-            setDeadline(SEQUENCE_TIMEOUT_NS);
+            setDeadline(IDLE_TIMEOUT_NS);
+            sequenceTimer.schedule(SEQUENCE_TIMEOUT_NS);
         }
     }
 
@@ -180,11 +187,18 @@ final class SoupConnection implements ByteConnection.Handler {
     private void tryAcceptLogin() {
         cursor = server.getCursorFactory().tryOpenCursor(requestedSequence);
         if (cursor != null) {
+            sequenceTimer.cancel();
             appendPacket(
                     SoupPackets.LOGIN_ACCEPTED,
                     server.getSessionName() + SoupPackets.formatSequence(cursor.getFirstSequence()));
             setDeadline(IDLE_TIMEOUT_NS);
         }
+    }
+
+    private void rejectSequence() {
+        rejectLogin(
+                SoupPackets.REJECT_SESSION_UNAVAILABLE,
+                "sequence number " + requestedSequence + " is past the end, or this publisher is not current");
     }
 
     private void rejectLogin(String rejectCode, String cause) {
@@ -205,10 +219,7 @@ final class SoupConnection implements ByteConnection.Handler {
             sentSinceCheck = false;
         } else if (sentEndOfSession) {
             connection.close();
-        } else if (account != null && cursor == null) {
-            rejectLogin(
-                    SoupPackets.REJECT_SESSION_UNAVAILABLE,
-                    "sequence number " + requestedSequence + " is past the end, or this publisher is not current");
+
         } else {
             disconnect("no " + (account != null ? "heartbeat" : "login request") + " within the timeout");
         }

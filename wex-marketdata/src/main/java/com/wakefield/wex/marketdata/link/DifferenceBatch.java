@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
 import com.wakefield.wex.protocol.codec.BookDifferencesEncoder;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -46,6 +47,9 @@ final class DifferenceBatch {
     private final CRC32C checksum = new CRC32C();
     private final BookDifferencesEncoder encoder = new BookDifferencesEncoder();
     private final BookDifferencesDecoder decoder = new BookDifferencesDecoder();
+    /** The topics whose record is not the last book that the present parent has sent. */
+    private final BitSet outdatedTopics = new BitSet();
+
     private int offset;
 
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
@@ -99,12 +103,22 @@ final class DifferenceBatch {
         return changedSinceNs;
     }
 
+    /** Notes that the books of {@code topicIndexes} are from the previous parent. */
+    void awaitImages(BitSet topicIndexes) {
+        outdatedTopics.or(topicIndexes);
+    }
+
+    /** A parent that lacks its upstream may have no image to send, and so no stale mark either. */
+    void markOutdatedBooksStale() {
+        outdatedTopics.stream().forEach(conflator::markStale);
+    }
+
     private void writeBook(ChildTopics child, int topicIndex, int depth) {
         long sentVersion = child.getSentVersion(topicIndex);
         boolean isImage = child.needsImage(topicIndex);
         long wordMask = BookRecords.getWordMask(depth)
                 & topics.getChangedWordMask(topicIndex, isImage ? BookTopics.NO_VERSION : sentVersion);
-        writeInteger(isImage ? 0 : child.getSequence(topicIndex));
+        writeInteger(wordMask == BookRecords.getWordMask(depth) ? 0 : child.getSequence(topicIndex));
         writeInteger(wordMask);
         for (; wordMask != 0; wordMask &= wordMask - 1) {
             writeInteger(records.getWord(topicIndex, Long.numberOfTrailingZeros(wordMask)));
@@ -116,12 +130,23 @@ final class DifferenceBatch {
     private long applyBook(int topicIndex, int depth) {
         long previousSequence = records.getSequence(topicIndex);
         long baseSequence = readInteger();
+        long wordMask = readInteger() & BookRecords.getWordMask(depth);
+        // The ten-level subscribers could be sent neither a shallower book nor its stale mark, so the old book stays.
+        if (depth < topics.getAvailableDepth(topicIndex)) {
+            outdatedTopics.set(topicIndex);
+        } else if (wordMask == BookRecords.getWordMask(depth)) {
+            outdatedTopics.clear(topicIndex);
+        }
+        if (outdatedTopics.get(topicIndex)) {
+            applyOnlyStaleMark(topicIndex, wordMask);
+            return 0;
+        }
         if (baseSequence != previousSequence && baseSequence != 0) {
             throw new ProtocolException("a difference of " + Symbols.decode(topics.getSymbol(topicIndex))
                     + " has base sequence " + baseSequence + ", expected " + previousSequence);
         }
         long previousTimestampNs = records.getTimestampNs(topicIndex);
-        long wordMask = readInteger() & BookRecords.getWordMask(depth);
+
         for (long remaining = wordMask; remaining != 0; remaining &= remaining - 1) {
             records.setWord(topicIndex, Long.numberOfTrailingZeros(remaining), readInteger());
         }
@@ -131,6 +156,16 @@ final class DifferenceBatch {
         long changedSinceNs = records.getTimestampNs(topicIndex) - readInteger();
         conflator.markChanged(topicIndex, depth, wordMask, changedSinceNs != 0 ? changedSinceNs : previousTimestampNs);
         return changedSinceNs;
+    }
+
+    private void applyOnlyStaleMark(int topicIndex, long wordMask) {
+        for (long remaining = wordMask; remaining != 0; remaining &= remaining - 1) {
+            if (BookRecords.isStaleMark(Long.numberOfTrailingZeros(remaining), readInteger())) {
+                conflator.markStale(topicIndex);
+            }
+        }
+        // Skips the change time.
+        readInteger();
     }
 
     private void prefetchRecords(int bookCount) {

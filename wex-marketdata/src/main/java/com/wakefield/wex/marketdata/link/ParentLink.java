@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
@@ -73,7 +74,9 @@ public final class ParentLink {
     private final SubscribeTopicEncoder subscribeEncoder = new SubscribeTopicEncoder();
     private boolean hasSymbolList;
 
-    /** Starts to connect. {@code readyListener} runs when the result of {@link #isReady} may have changed. */
+    /**
+     * Starts to connect. {@code readyListener} runs when the result of {@link #getMissingPartitions} may have changed.
+     */
     public ParentLink(
             EventLoop loop,
             ClusterConfig cluster,
@@ -102,6 +105,11 @@ public final class ParentLink {
     /** Returns whether the link has a responsive parent, which has all of its own upstream. */
     public boolean isReady() {
         return connector.isReady() && hasSymbolList;
+    }
+
+    /** Returns the partitions that the parent lacks, or all without a responsive parent. */
+    public PartitionSet getMissingPartitions() {
+        return hasSymbolList ? connector.getMissingPartitions() : PartitionSet.ALL;
     }
 
     public @Nullable Endpoint findParent() {
@@ -177,6 +185,7 @@ public final class ParentLink {
     private final class ConnectorHandler implements FeedConnector.Handler {
         @Override
         public void onActivate(Connection connection) {
+            batch.awaitImages(linkTopics);
             announcedTopics.clear();
             dirtyTopics.clear();
             recentTopics.clear();
@@ -207,6 +216,13 @@ public final class ParentLink {
         @Override
         public void onReadyChange(boolean ready) {
             LOG.info("{}: an upstream link is {}", name, ready ? "ready" : "not ready");
+            if (!ready) {
+                batch.markOutdatedBooksStale();
+            }
+        }
+
+        @Override
+        public void onStateChange() {
             readyListener.run();
         }
 

@@ -9,6 +9,7 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.Readiness;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
@@ -43,6 +44,9 @@ public final class WebSocketFeedServer {
     private static final long LOGIN_TIMEOUT_NS = SECONDS.toNanos(15);
     private static final long KEEPALIVE_INTERVAL_NS = SECONDS.toNanos(5);
 
+    /** A client may answer only one of the pings that it reads together. This delay bounds the rate of the repeats. */
+    private static final long PING_REPEAT_DELAY_NS = MILLISECONDS.toNanos(50);
+
     private final EventLoop loop;
     private final Conflator conflator;
     private final EncodingCache encodings;
@@ -56,7 +60,7 @@ public final class WebSocketFeedServer {
     private final OutputBuffer sharedOutput = new OutputBuffer();
     private final Network.Listener listener;
     private Map<String, Account> accountsByUsername = Map.of();
-    private boolean localOutage;
+    private Readiness readiness = Readiness.STARTING;
 
     public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.loop = loop;
@@ -76,10 +80,10 @@ public final class WebSocketFeedServer {
         listener = loop.getNetwork().listen(endpoint, Subscriber::new);
     }
 
-    /** Tells every client to move to another relay when an outage of only this one starts, or when it logs in. */
-    public void setLocalOutage(boolean localOutage) {
-        if (this.localOutage != localOutage) {
-            this.localOutage = localOutage;
+    /** Tells a client to move when another relay has become better for it, or when it logs in. */
+    public void setReadiness(Readiness readiness) {
+        if (!this.readiness.equals(readiness) || readiness.dependsOnSubscriptions()) {
+            this.readiness = readiness;
             subscribers.forEach(Subscriber::sendMoveIfNeeded);
         }
     }
@@ -116,12 +120,15 @@ public final class WebSocketFeedServer {
     private final class Subscriber implements WebSocketConnection.Listener, UpdateSink {
         private final WebSocketConnection connection;
         private final Timer checkTimer = loop.createTimer(this::checkTimeouts);
-        private final Timer keepaliveTimer = loop.createTimer(() -> sendPing(0));
+        private final Timer keepaliveTimer = loop.createTimer(this::repeatPing);
+        private final Timer creditTimer = loop.createTimer(this::repeatPingWithoutCredit);
+        private long lastPingPosition;
         private @Nullable SubscriberSession session;
         private FeedQuotas.@Nullable Reservation reservation;
         private @Nullable Account account;
         private long deadlineNs;
         private boolean sentSinceCheck;
+        private boolean hasSentMove;
 
         Subscriber(Socket socket) {
             connection = new WebSocketConnection(loop, socket, tls, sharedOutput, this);
@@ -155,6 +162,9 @@ public final class WebSocketFeedServer {
             if (session != null) {
                 setDeadline(FeedLimits.IDLE_TIMEOUT_NS);
                 session.onPong(position);
+                if (!session.hasCredit() && !creditTimer.isScheduled()) {
+                    creditTimer.schedule(PING_REPEAT_DELAY_NS);
+                }
             }
         }
 
@@ -181,6 +191,7 @@ public final class WebSocketFeedServer {
             subscribers.remove(this);
             checkTimer.cancel();
             keepaliveTimer.cancel();
+            creditTimer.cancel();
             if (session != null) {
                 session.close();
             }
@@ -197,6 +208,7 @@ public final class WebSocketFeedServer {
 
         @Override
         public void sendPing(long position) {
+            lastPingPosition = position;
             connection.sendPing(position);
         }
 
@@ -235,8 +247,20 @@ public final class WebSocketFeedServer {
         }
 
         private void sendMoveIfNeeded() {
-            if (localOutage && session != null) {
+            boolean shouldMove = session != null && readiness.shouldMove(readiness.getUsedPartitions(session));
+            if (shouldMove && !hasSentMove) {
                 connection.sendText(moveMessage);
+            }
+            hasSentMove = shouldMove;
+        }
+
+        private void repeatPing() {
+            connection.sendPing(lastPingPosition);
+        }
+
+        private void repeatPingWithoutCredit() {
+            if (session != null && !session.hasCredit()) {
+                repeatPing();
             }
         }
 
@@ -247,7 +271,8 @@ public final class WebSocketFeedServer {
         private void checkTimeouts() {
             if (loop.getNowNs() >= deadlineNs) {
                 connection.disconnect("no " + (session == null ? "login" : "pong") + " within the timeout");
-            } else if (session != null && !sentSinceCheck) {
+            } else if (session != null && !sentSinceCheck && session.hasCredit()) {
+                // Without credit, books may be withheld, and a heartbeat would present the old ones as current.
                 connection.sendText(heartbeatMessage);
             }
             sentSinceCheck = false;

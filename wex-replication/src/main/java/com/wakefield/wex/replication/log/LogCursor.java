@@ -29,6 +29,7 @@ public final class LogCursor {
     private int loadedLength;
     private long nextLoadNs;
     private long position;
+    private long unverifiedPosition;
     private boolean misaligned;
 
     public LogCursor(EventLoop loop, CachedLog log, long position, BatchHandler handler) {
@@ -40,6 +41,13 @@ public final class LogCursor {
 
     public long getPosition() {
         return position;
+    }
+
+    /**
+     * If no record starts at the present position, that makes it {@link #isMisaligned}, and does not count as damage.
+     */
+    public void markPositionUnverified() {
+        unverifiedPosition = position;
     }
 
     /** Returns whether {@link #poll} found that the position, which a peer chose, is in the middle of a record. */
@@ -102,7 +110,9 @@ public final class LogCursor {
     private void onLoaded(int length) {
         loadedLength = Math.max(0, length);
         nextLoadNs = 0;
-        if (length <= 0) {
+        if (length == 0 && position > 0 && position == unverifiedPosition) {
+            misaligned = true;
+        } else if (length <= 0) {
             // A repair has to read the compressed segment too. Its archive may only be unavailable for now.
             if (length == 0 || !log.getDirectory().mayBeCompressed(position)) {
                 log.reportDamage(position);

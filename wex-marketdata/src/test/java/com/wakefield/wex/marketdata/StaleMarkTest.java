@@ -1,0 +1,57 @@
+package com.wakefield.wex.marketdata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** No subscriber keeps an old book that is not marked as stale. */
+class StaleMarkTest {
+    @AutoClose
+    private final SimulatedFeed feed = new SimulatedFeed(1, 2, 2);
+
+    @Test
+    void shouldMarkTenLevelsStaleIfTheNewParentHasOnlyAStaleTopOfBook() {
+        feed.getProcess("publisher-0-1").crash();
+        VerifyingSubscriber topSubscriber = feed.subscribeToAll(1, 1, 0);
+        VerifyingSubscriber deepSubscriber = feed.subscribeToAll(0, 10, 900);
+        int updateCount = deepSubscriber.updateCount;
+        while (deepSubscriber.updateCount == updateCount) {
+            feed.tradeFor(1);
+        }
+
+        feed.getProcess("publisher-0-0").crash();
+        feed.getProcess("relay-1-0").crash();
+        feed.tradeFor(1_000);
+        assertThat(deepSubscriber.isEveryBookStale()).isTrue();
+
+        feed.startNode("publisher-0-0");
+        feed.runFor(2_000);
+        assertThat(List.of(topSubscriber, deepSubscriber)).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    @Test
+    void shouldMarkBooksStaleIfThePlannedParentLosesItsUpstreamBeforeItHasThem() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+        feed.getProcess("relay-1-0").crash();
+        feed.tradeFor(600);
+        feed.startNode("relay-1-0");
+        // The child returns to its planned parent 2 s after its start, before that notices the publishers' silence.
+        feed.simulation.runFor(Duration.ofMillis(1_900).minusNanos(feed.simulation.getNowNs()));
+
+        Stream.of("publisher-0-0", "publisher-0-1").map(feed::getProcess).forEach(SimulatedProcess::pause);
+        feed.waitUntil(() -> RecordedMetrics.collectFrom(feed.getNode("relay-2-0"))
+                .containsKey("feed_parent_ready parent "
+                        + feed.getConfig("relay-1-0").getEndpoint(Service.FEED)));
+        feed.getProcess("relay-1-1").crash();
+        feed.tradeFor(900);
+
+        assertThat(subscriber.isEveryBookStale()).isTrue();
+    }
+}
