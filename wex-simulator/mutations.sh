@@ -126,7 +126,7 @@ test=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeAReco
   '|| savedPosition > ownEnd.position()' ''
 test=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
   define_mutation follow-without-comparing-checksums TruncationGuard \
-  'ownChecksum != primaryChecksum' 'false'
+  '!storage.getJournal().getIndex().matchesFirstChecksum(epoch, primaryChecksum)' 'false'
 test=replication.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
   define_mutation truncate-recorded-entries TruncationGuard \
   'position < savedPosition' 'false'

@@ -36,6 +36,10 @@
     <field name="role" id="11" type="ReplicaRole"/>
     <field name="divergentPeerCount" id="12" type="uint8" description="Peers whose stateHash differs."/>
     <field name="recordedSavedPosition" id="20" type="OptionalInt64" sinceVersion="2" description="Even if lost since."/>
+    <field name="seenEpoch" id="21" type="OptionalInt64" sinceVersion="3"
+      description="Of an entry that a consumer has seen as saved, and that the sender cannot confirm; or 0."/>
+    <field name="seenPosition" id="22" type="OptionalInt64" sinceVersion="3" description="The end of that entry."/>
+    <field name="seenEpochChecksum" id="23" type="OptionalInt32" sinceVersion="3" description="Of seenEpoch's first entry."/>
     <field name="priority" id="30" type="OptionalUint16" sinceVersion="3" description="As a primary, by its node's measure."/>
   </sbe:message>
 

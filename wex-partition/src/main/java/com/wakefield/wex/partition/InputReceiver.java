@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.transport.EventLoop;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ final class InputReceiver {
     void onOpenLink(OpenLinkDecoder openLink) {
         epoch = openLink.epoch();
         nextLinkSequence = openLink.nextLinkSequence();
-        replica.verifySeenEntry(epoch, new JournalEnd(openLink.seenEpoch(), openLink.seenPosition()));
+        replica.verifySeenEntry(
+                new JournalEnd(openLink.seenEpoch(), openLink.seenPosition()), JournalIndex.UNKNOWN_CHECKSUM);
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
     }
 

@@ -1,10 +1,20 @@
 package com.wakefield.wex.replication;
 
-/** Files of a running replica have been deleted. A new replica on the same directory rebuilds them from the peers. */
-public final class DataDeletedException extends RuntimeException {
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.FatalException;
+
+/**
+ * A running replica has lost data that it counts as a copy of: a current file or an unsaved entry. A new replica on the
+ * same directory rebuilds it from the peers.
+ */
+public final class DataDeletedException extends FatalException {
     private static final long serialVersionUID = 1;
 
-    DataDeletedException(String message) {
+    public DataDeletedException(String message) {
         super(message);
+    }
+
+    public DataDeletedException(Disk disk, String fileName) {
+        this(fileName + " has been deleted or replaced in " + disk);
     }
 }

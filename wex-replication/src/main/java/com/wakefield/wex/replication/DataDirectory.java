@@ -24,14 +24,17 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
     private static final String FOREIGN_GROUP_NAME = "foreign";
 
     /**
-     * Returns the identity of a replica's data: from its file, else from a segment, else from the journal's inputs.
-     * Those name no cluster, so data of the first release is attributed to {@code clusterId}.
+     * Returns the identity of a replica's data: from its file, else from a segment or snapshot, else from the journal's
+     * inputs. Those name no cluster, so data of the first release is attributed to {@code clusterId}.
      */
     public static Optional<DataIdentity> findIdentity(
             Disk disk, LogSizes sizes, long clusterId, JournalOrigin.Reader originReader) {
         return IdentityFile.read(disk)
                 .or(() -> new SegmentIdentities(disk, sizes)
                         .readLocalIdentities().values().stream().findFirst())
+                .or(() -> SnapshotStore.readHeaders(disk)
+                        .flatMap(header -> header.identity().stream())
+                        .findFirst())
                 .or(() -> disk.exists(IdentityFile.NAME) || !LogVerifier.hasJournal(disk, sizes)
                         ? Optional.empty()
                         : originReader

@@ -19,6 +19,7 @@ import com.wakefield.wex.transport.EventRecorder.Kind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * <p>A pre-vote comes first, so that a replica that cannot win does not raise the epoch. A normal election needs one
  * other recovered replica. When two or more are recovering, any of them may have lost entries, so the election is
  * <i>cold</i>: it needs all three votes, and then a confirmation that neither voter has restarted or recovered since.
+ *
+ * <p>A replica that is the only one recovering votes as a <i>proxy</i> for the candidate's other peer, which may be cut
+ * off from the candidate.
  *
  * <p>A vote waits until its epoch is stored, which can outlast any timeout. A candidate that has timed out therefore
  * still counts late votes while it asks for pre-votes again.
@@ -271,7 +275,7 @@ final class Election {
             return false;
         }
         long damagedCount = Stream.concat(
-                        Stream.of(storage.getSyncer().getSyncedEnd()),
+                        Stream.of(storage.getReachedEnd(state.isRecovering())),
                         statuses.stream().map(Peer.Status::syncedEnd))
                 .filter(syncedEnd -> syncedEnd.isAfter(ownEnd))
                 .count();
@@ -331,13 +335,15 @@ final class Election {
         if (hasLivePrimary() || isVoteUnderWay()) {
             return false;
         }
+        // The response tells the candidate of this epoch, which it may have no other way to learn.
+        findProxiedStatus(candidate).ifPresent(status -> state.adoptEpoch(status.epoch()));
         // Both backups notice a dead primary at once. A total order on candidates avoids a split vote.
         int comparison = compareJournals(request);
         if (preVote != null && (comparison < 0 || (comparison == 0 && ownIndex < candidate.getIndex()))) {
             nextAttemptNs = 0;
             return false;
         }
-        if (!isEligible(request)) {
+        if (!isEligible(candidate, request)) {
             return false;
         }
         cancel();
@@ -346,7 +352,7 @@ final class Election {
     }
 
     private boolean decideVote(Peer candidate, VoteRequestDecoder request) {
-        boolean granted = isEligible(request);
+        boolean granted = isEligible(candidate, request);
         state.adoptEpoch(request.epoch());
         if (granted) {
             grantedNonce = request.nonce();
@@ -356,10 +362,40 @@ final class Election {
         return granted;
     }
 
-    private boolean isEligible(VoteRequestDecoder request) {
-        return request.epoch() > state.getEpoch()
-                && (Booleans.decode(request.cold()) || !state.isRecovering())
-                && compareJournals(request) >= 0;
+    private boolean isEligible(Peer candidate, VoteRequestDecoder request) {
+        return request.epoch() > state.getEpoch() && (canVoteFor(request) || canVoteAsProxyFor(candidate, request));
+    }
+
+    private boolean canVoteFor(VoteRequestDecoder request) {
+        return (Booleans.decode(request.cold()) || !state.isRecovering()) && compareJournals(request) >= 0;
+    }
+
+    /**
+     * Each vote and each saved entry that this replica may have forgotten is known to one of its peers. So a candidate
+     * that is ahead of the other peer's answer to this process is ahead of all of them.
+     */
+    private boolean canVoteAsProxyFor(Peer candidate, VoteRequestDecoder request) {
+        JournalEnd candidateEnd = new JournalEnd(request.lastEpoch(), request.endPosition());
+        return !Booleans.decode(request.cold())
+                && findProxiedStatus(candidate)
+                        .filter(status -> status.epoch() < request.epoch()
+                                && !status.journalEnd().isAfter(candidateEnd))
+                        .isPresent();
+    }
+
+    /**
+     * Returns the status of the peer other than {@code candidate}, if both have answered and only this replica is
+     * recovering.
+     */
+    private Optional<Peer.Status> findProxiedStatus(Peer candidate) {
+        List<Peer> peers = peerSet.getPeers();
+        return state.isRecovering()
+                        && peers.stream().allMatch(peer -> peer.hasAnswered() && !peer.hasRole(ReplicaRole.RECOVERING))
+                ? peers.stream()
+                        .filter(peer -> peer != candidate)
+                        .map(Peer::getStatus)
+                        .findFirst()
+                : Optional.empty();
     }
 
     private int compareJournals(VoteRequestDecoder request) {

@@ -48,10 +48,11 @@ final class LogMaintainer {
                 storage.getJournal().getEndPosition() + storage.getOutputLog().getEndPosition());
         boolean surging = surgeDetector.isSurging(nowNs);
         storage.getJournal().setSurging(surging);
-        journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging, journalCompressor.isBacklogFull());
-        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging, outputCompressor.isBacklogFull());
         journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()), surging);
         outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()), surging);
+        // The backlog includes the last verified batch only after those calls.
+        journalRepairer.poll(nowNs, storage.getRestoredPosition(), surging, journalCompressor.isBacklogFull());
+        outputRepairer.poll(nowNs, storage.getRestoredOutputPosition(), surging, outputCompressor.isBacklogFull());
     }
 
     void onRepairRequest(Connection connection, RepairRequestDecoder request) {

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces missing or damaged records of one log with a peer's, which are identical. It verifies everything before the
  * snapshot that the replica started from, and again when a segment has been deleted. It also repairs what readers
- * report. Backfilling the history of an empty disk is the case where every record is missing.
+ * report, and then verifies the log again, because a reader may have met only a part of the damage. Backfilling the
+ * history of an empty disk is the case where every record is missing.
  */
 final class LogRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepairer.class);
@@ -59,6 +60,7 @@ final class LogRepairer {
     private long lastVerificationNs;
     private long repairedEndPosition = -1;
     private long requiredPosition;
+    private long failedSyncEndPosition;
     private long nextListingNs;
     private int peerIndex;
 
@@ -151,7 +153,25 @@ final class LogRepairer {
         repairedEndPosition = position + validLength;
         requestedPosition = NO_REQUEST;
         nextStepNs = DISK_ACCESS_PENDING;
-        log.repairRecords(batch, validLength, () -> nextStepNs = 0, this::retryLater);
+        log.repairRecords(
+                batch,
+                validLength,
+                damagedPosition -> {
+                    nextStepNs = 0;
+                    requireVerification(damagedPosition);
+                },
+                this::retryLater);
+    }
+
+    /**
+     * Verifies and syncs the log from {@code damagedPosition} or earlier. Only 0 is known to be the start of a record.
+     */
+    private void requireVerification(long damagedPosition) {
+        requiredPosition = finalPosition.getAsLong();
+        if (damagedPosition < verifiedPosition) {
+            verifiedPosition = 0;
+            syncedPosition = 0;
+        }
     }
 
     private void listSegments(long endPosition) {
@@ -162,9 +182,7 @@ final class LogRepairer {
             // A step that is under way would continue from its old position. The next listing follows it.
             if (hasMissingSegment && nextStepNs != DISK_ACCESS_PENDING) {
                 LOG.error("a segment of the {} log has been deleted; verifying the whole log", log.getKind());
-                requiredPosition = endPosition;
-                verifiedPosition = 0;
-                syncedPosition = 0;
+                requireVerification(0);
             }
         };
         log.getFailures()
@@ -173,7 +191,8 @@ final class LogRepairer {
 
     private void verifyBatch(long position, long limitPosition) {
         nextStepNs = DISK_ACCESS_PENDING;
-        log.readFiles(files -> batch.load(files, position, limitPosition), 0, length -> {
+        boolean needsRewrite = position < failedSyncEndPosition;
+        log.readFiles(files -> loadBatch(files, position, limitPosition, needsRewrite), 0, length -> {
             nextStepNs = 0;
             verifiedPosition += length;
             if (length == 0) {
@@ -182,6 +201,21 @@ final class LogRepairer {
                 lastVerificationNs = loop.getNowNs();
             }
         });
+    }
+
+    /**
+     * Linux may keep the pages that a failed sync has not written readable, and writes them only if they are modified.
+     */
+    private int loadBatch(SegmentFiles files, long position, long limitPosition, boolean needsRewrite) {
+        if (position == 0) {
+            // The open file may have been deleted.
+            files.close();
+        }
+        int length = batch.load(files, position, limitPosition);
+        if (needsRewrite && length > 0 && log.hasRawFile(position, position + length)) {
+            batch.store(files, 0, length);
+        }
+        return length;
     }
 
     private void syncRange(long startPosition, long endPosition) {
@@ -198,9 +232,13 @@ final class LogRepairer {
                         () -> {
                             LOG.info("{} log is intact up to position {}", log.getKind(), endPosition);
                             syncedPosition = endPosition;
+                            failedSyncEndPosition = 0;
                             nextStepNs = 0;
                         },
-                        this::retryLater);
+                        () -> {
+                            failedSyncEndPosition = Math.max(failedSyncEndPosition, endPosition);
+                            retryLater();
+                        });
     }
 
     /** A failed write or sync can have lost repaired records that were already verified. */

@@ -2,11 +2,14 @@ package com.wakefield.wex.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.Agent;
+import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -189,16 +192,42 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         }
     }
 
-    /** Halts the set if this is the primary of {@code epoch} and lacks an entry that a consumer has seen as saved. */
+    /** Returns the checksum of the first entry of {@code epoch}, which tells it from another epoch of that number. */
+    public int getEpochChecksum(long epoch) {
+        return storage.getJournal().getIndex().getFirstChecksum(epoch);
+    }
+
+    /**
+     * Halts the set if its current or next primary lacks an entry that a consumer has seen as saved.
+     *
+     * @param epochChecksum the {@link #getEpochChecksum} of that entry's epoch, or 0 if it is unknown
+     */
+    public void verifySeenEntry(JournalEnd seenEnd, int epochChecksum) {
+        protocol.getRollbackDetector().addSeenEntry(seenEnd, epochChecksum);
+    }
+
+    /**
+     * Returns whether this replica has started without a journal that it may once have had, and not recovered since.
+     */
+    public boolean hasLostJournal() {
+        return state.hasLostJournal();
+    }
+
+    /** Returns whether an operator's recovery has chosen this journal, and the set has yet to resume from it. */
+    public boolean isRecoverySource() {
+        long lastEpoch = storage.getJournalEnd().lastEpoch();
+        return !hasLostJournal()
+                && Recoveries.getRecoveryNumber(lastEpoch)
+                        > storage.getStartRecord().getRecoveryNumber();
+    }
+
+    /** Like {@link #verifySeenEntry(JournalEnd, int)}, without a checksum. */
     public void verifySeenEntry(long epoch, JournalEnd seenEnd) {
-        if (canAppend(epoch)) {
-            // A deposed primary rightly lacks the entries of later epochs. If they are lost, its successor halts.
-            state.adoptEpoch(seenEnd.lastEpoch());
-        }
-        if (canAppend(epoch) && !storage.getJournal().getIndex().contains(seenEnd)) {
-            protocol.halt("the primary of epoch " + epoch + " lacks the saved entry of epoch " + seenEnd.lastEpoch()
-                    + " that ends at position " + seenEnd.position() + "; more than one replica has lost data");
-        }
+        verifySeenEntry(seenEnd, JournalIndex.UNKNOWN_CHECKSUM);
+    }
+
+    public BackgroundFailures getFailures() {
+        return storage.getFailures();
     }
 
     /** Makes a backup the primary, if this replica is the primary and a backup catches up within two seconds. */

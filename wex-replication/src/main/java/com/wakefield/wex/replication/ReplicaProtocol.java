@@ -42,6 +42,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
     private final SnapshotTransfer<?> snapshotTransfer;
     private final LogMaintainer logMaintainer;
     private final DivergenceDetector divergenceDetector;
+    private final RollbackDetector rollbackDetector;
     private final ReplicaListener listener;
     private final PeerStatusEncoder statusEncoder = new PeerStatusEncoder();
     private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
@@ -60,7 +61,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         this.loop = loop;
         this.disk = disk;
         this.storage = storage;
-        state = new ReplicaState(loop, disk, options, storage.getJournalEnd().lastEpoch(), this::onEpochChange);
+        state = new ReplicaState(loop, disk, options, storage, this::onEpochChange);
         peerSet = new PeerSet(loop, options, state, this);
         primaryRole = new PrimaryRole(loop, state, peerSet, storage);
         snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, stopServing);
@@ -76,7 +77,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
         this.listener = listener;
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
-        new DeletionDetector(loop, disk, storage);
+        rollbackDetector = new RollbackDetector(state, storage, this::halt);
+        new DeletionDetector(loop, state, storage);
         peerSet.start();
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
     }
@@ -87,6 +89,10 @@ final class ReplicaProtocol implements PeerSet.Handler {
 
     PeerSet getPeerSet() {
         return peerSet;
+    }
+
+    RollbackDetector getRollbackDetector() {
+        return rollbackDetector;
     }
 
     long getSavedPosition() {
@@ -139,6 +145,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         } else {
             backupRole.doWork();
         }
+        rollbackDetector.checkSeenEntries();
         if (draining && state.isPrimary() && peerSet.hasPossibleSuccessor()) {
             handover.start(nowNs);
         }
@@ -147,7 +154,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             broadcastRole = state.getRole();
             peerSet.broadcastStatus();
         }
-        storage.recordSavedPosition(nowNs, state.getSavedPosition());
+        storage.recordSavedPosition(nowNs, state.getEpoch(), state.getSavedPosition());
         storage.poll(nowNs);
         workCount += storage.applyUpTo(state.getSavedPosition());
         logMaintainer.poll(nowNs);
@@ -157,7 +164,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
     @Override
     public void sendStatus(Connection connection, long echoedNs) {
         JournalEnd end = storage.getJournalEnd();
-        JournalEnd syncedEnd = storage.getSyncer().getSyncedEnd();
+        JournalEnd syncedEnd = storage.getReachedEnd(state.isRecovering());
         connection
                 .append(statusEncoder)
                 .epoch(state.getEpoch())
@@ -174,6 +181,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
+        rollbackDetector.fillStatus(statusEncoder);
         if (draining) {
             connection.append(new DrainNoticeEncoder());
         }
@@ -222,6 +230,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             state.adoptEpoch(status.epoch());
         }
         divergenceDetector.onStatus(peer, status);
+        rollbackDetector.onStatus(status);
     }
 
     private void onEpochChange() {

@@ -28,17 +28,21 @@ final class ReplicaState implements AutoCloseable {
     private long storeDurationNs;
     private int pendingStoreCount;
     private long savedPosition;
+    private boolean journalLost;
 
     // A disk may be empty, old or short of its tail, and a replica cannot tell. So every start is a recovery.
     private ReplicaRole role = ReplicaRole.RECOVERING;
 
-    ReplicaState(EventLoop loop, Disk disk, ReplicaOptions options, long lastJournalEpoch, Runnable onEpochChange) {
+    ReplicaState(EventLoop loop, Disk disk, ReplicaOptions options, Storage<?> storage, Runnable onEpochChange) {
         this.options = options;
         this.worker = loop.createWorker("epoch-writer");
         this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
-        long[] stored = ValueFile.read(disk, FILE_NAME, 1 + generations.length);
-        epoch = Math.max(stored[0], lastJournalEpoch);
+        long[] stored = ValueFile.read(disk, FILE_NAME, 2 + generations.length);
+        epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
+        journalLost = stored[1 + generations.length] != 0
+                || (storage.getJournalEnd().position() == 0
+                        && storage.getStartRecord().mayHaveBeenCopy());
         Arrays.setAll(
                 generations,
                 index -> Math.max((int) stored[1 + index], options.generations().get(index)));
@@ -59,6 +63,21 @@ final class ReplicaState implements AutoCloseable {
 
     void setRole(ReplicaRole role) {
         this.role = role;
+        if (journalLost && !isRecovering()) {
+            journalLost = false;
+            store();
+        }
+    }
+
+    /**
+     * Returns whether this replica has started without a journal that it may once have had, and not recovered since.
+     */
+    boolean hasLostJournal() {
+        return journalLost;
+    }
+
+    void requireLinked() {
+        file.requireLinked();
     }
 
     boolean isPrimary() {
@@ -135,7 +154,7 @@ final class ReplicaState implements AutoCloseable {
         generations[replicaIndex] = generation;
         if (replicaIndex == options.index()) {
             // This replica is about to stop, and must not start again.
-            file.write(fileEpoch, generations[0], generations[1], generations[2]);
+            file.write(getFileValues());
             checkOwnGeneration();
         }
         store();
@@ -155,8 +174,12 @@ final class ReplicaState implements AutoCloseable {
         }
     }
 
+    private long[] getFileValues() {
+        return new long[] {fileEpoch, generations[0], generations[1], generations[2], journalLost ? 1 : 0};
+    }
+
     private void store() {
-        long[] values = {fileEpoch, generations[0], generations[1], generations[2]};
+        long[] values = getFileValues();
         long startNs = clock.getMonotonicNs();
         pendingStoreCount++;
         worker.execute(

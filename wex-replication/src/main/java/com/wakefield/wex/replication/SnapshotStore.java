@@ -14,6 +14,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class SnapshotStore<S extends StateMachine> {
     private static final int FORMAT_VERSION = 2;
     private static final int VERSION_WITHOUT_IDENTITY = 1;
     private static final String FILE_PREFIX = "snapshot-";
+    private static final Pattern FILE_NAME = Pattern.compile(FILE_PREFIX + "[0-9a-f]{16}\\.bin");
     private static final String TEMPORARY_FILE_NAME = "new-snapshot.tmp";
 
     /** The older snapshot is the fallback if the newer one is damaged. */
@@ -80,7 +83,7 @@ final class SnapshotStore<S extends StateMachine> {
             return restored;
         });
         if (snapshot.isEmpty()) {
-            LOG.warn("ignoring {} in {}: its checksum is wrong", name, disk);
+            LOG.warn("ignoring {} in {}: it is unreadable or its checksum is wrong", name, disk);
         }
         return snapshot;
     }
@@ -93,6 +96,7 @@ final class SnapshotStore<S extends StateMachine> {
             output.writeLong(snapshot.outputPosition());
             snapshot.stateMachine().writeSnapshot(output);
         });
+        deleteDamaged();
         publish(TEMPORARY_FILE_NAME, snapshot.journalIndex().getEndPosition());
         listNewestFirst(disk).stream().skip(RETAINED_COUNT).forEach(disk::delete);
     }
@@ -103,12 +107,32 @@ final class SnapshotStore<S extends StateMachine> {
         disk.syncDirectory();
     }
 
+    /** Keeps a damaged snapshot from being retained instead of an intact one. */
+    void deleteDamaged() {
+        for (String name : listNewestFirst(disk)) {
+            if (readHeader(disk, name).isEmpty()) {
+                LOG.warn("deleting the damaged {} in {}", name, disk);
+                disk.delete(name);
+            }
+        }
+    }
+
     void deleteAll() {
         listNewestFirst(disk).forEach(disk::delete);
         disk.syncDirectory();
     }
 
-    static Header readHeader(String name, DataInput input) throws IOException {
+    /** Returns the header of the file {@code name}, unless any part of the file is damaged. */
+    static Optional<Header> readHeader(Disk disk, String name) {
+        return ChecksummedFiles.read(disk, name, input -> readHeader(name, input));
+    }
+
+    /** Returns the headers of the intact snapshots, newest first. */
+    static Stream<Header> readHeaders(Disk disk) {
+        return listNewestFirst(disk).stream().flatMap(name -> readHeader(disk, name).stream());
+    }
+
+    private static Header readHeader(String name, DataInput input) throws IOException {
         int version = input.readInt();
         FormatVersions.check(name, version, VERSION_WITHOUT_IDENTITY, FORMAT_VERSION);
         if (version == VERSION_WITHOUT_IDENTITY) {
@@ -122,7 +146,7 @@ final class SnapshotStore<S extends StateMachine> {
 
     static List<String> listNewestFirst(Disk disk) {
         return disk.listFiles().stream()
-                .filter(name -> name.startsWith(FILE_PREFIX))
+                .filter(FILE_NAME.asMatchPredicate())
                 .sorted(Comparator.reverseOrder())
                 .toList();
     }

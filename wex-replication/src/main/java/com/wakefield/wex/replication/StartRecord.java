@@ -1,36 +1,81 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.ForeignDataException;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Worker;
+import java.util.stream.IntStream;
 
 /**
  * A file outside the data directory that names the last day on which the replica's set has saved an entry. It tells
- * three lost data directories from a day that has not begun. A replica serves nothing until the file is synced.
+ * three lost data directories from a day that has not begun, and keeps the number of that day's last recovery. A
+ * replica serves nothing until the file is synced.
  */
-final class StartRecord {
+public final class StartRecord {
     private final Disk disk;
     private final String fileName;
     private final ClusterDay day;
+    private final int generation;
     private final Worker worker;
     private final boolean hadStarted;
+    private final boolean newGeneration;
+    private int recoveryNumber;
     private boolean writeStarted;
     private boolean durable;
 
+    private record Content(ClusterDay day, int recoveryNumber, int generation) {
+        static Content read(Disk disk, String fileName) {
+            long[] values = ValueFile.read(disk, fileName, 5);
+            return new Content(
+                    new ClusterDay(values[0], (int) values[1], (int) values[2]), (int) values[3], (int) values[4]);
+        }
+
+        boolean isOfDay(ClusterDay other) {
+            return day.clusterId() == other.clusterId() && day.dayCounter() == other.dayCounter();
+        }
+
+        int getRecoveryNumber(ClusterDay currentDay) {
+            return isOfDay(currentDay) ? recoveryNumber : 0;
+        }
+    }
+
     StartRecord(Disk disk, ReplicaOptions options, Worker worker) {
         this.disk = disk;
-        this.fileName = options.setName() + "." + options.index();
+        this.fileName = getFileName(options.setName(), options.index());
+        this.generation = options.getOwnGeneration();
         this.day = options.day();
         this.worker = worker;
-        long[] values = ValueFile.read(disk, fileName, 3);
-        ClusterDay recordedDay = new ClusterDay(values[0], (int) values[1], (int) values[2]);
+        Content content = Content.read(disk, fileName);
+        ClusterDay recordedDay = content.day();
         if (day.precedes(recordedDay)) {
             throw new ForeignDataException(this + " says that " + options.setName() + " has begun " + recordedDay
                     + ", but the cluster file names " + day + "; restore the current cluster file");
         }
-        hadStarted = recordedDay.clusterId() == day.clusterId() && recordedDay.dayCounter() == day.dayCounter();
+        hadStarted = content.isOfDay(day);
+        recoveryNumber = content.getRecoveryNumber(day);
+        newGeneration = generation > Math.max(1, content.generation());
+    }
+
+    /**
+     * Returns the number of the last recovery after which any replica with a record on {@code disk} has served, or 0.
+     */
+    public static int readRecoveryNumber(Disk disk, DataIdentity identity) {
+        return IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
+                .map(index ->
+                        Content.read(disk, getFileName(identity.owner(), index)).getRecoveryNumber(identity.day()))
+                .max()
+                .orElseThrow();
+    }
+
+    int getRecoveryNumber() {
+        return recoveryNumber;
+    }
+
+    /** Returns whether this replica, or a machine that it replaces, may have counted as a copy before this process. */
+    boolean mayHaveBeenCopy() {
+        return hadStarted || newGeneration;
     }
 
     /** Returns whether the set is known to have saved an entry on this day. */
@@ -45,10 +90,13 @@ final class StartRecord {
     /**
      * Call this once an entry is saved. Each process writes the file, since its predecessor may have failed to sync it.
      */
-    void onEntrySaved() {
-        if (!writeStarted) {
+    void onEntrySaved(int currentRecoveryNumber) {
+        if (!writeStarted || currentRecoveryNumber > recoveryNumber) {
             writeStarted = true;
-            worker.execute(this::writeFile, () -> durable = true);
+            durable = false;
+            recoveryNumber = Math.max(recoveryNumber, currentRecoveryNumber);
+            int writtenNumber = recoveryNumber;
+            worker.execute(() -> writeFile(writtenNumber), () -> durable = writtenNumber == recoveryNumber);
         }
     }
 
@@ -57,9 +105,13 @@ final class StartRecord {
         return fileName + " in " + disk;
     }
 
-    private void writeFile() {
+    private static String getFileName(String setName, int replicaIndex) {
+        return setName + "." + replicaIndex;
+    }
+
+    private void writeFile(int writtenNumber) {
         try (ValueFile file = new ValueFile(disk, fileName)) {
-            file.write(day.clusterId(), day.dayCounter(), day.tradingDay());
+            file.write(day.clusterId(), day.dayCounter(), day.tradingDay(), writtenNumber, generation);
             file.sync();
         }
     }

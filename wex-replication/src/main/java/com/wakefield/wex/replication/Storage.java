@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.Journal;
@@ -47,6 +48,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         DataDirectory.assignIdentity(disk, identity, options.logSizes());
         snapshotStore = new SnapshotStore<>(disk, identity, stateMachineFactory);
         Snapshot<S> snapshot = snapshotStore.loadNewest();
+        snapshotStore.deleteDamaged();
         loadFirstChecksums(disk, options.logSizes(), snapshot.journalIndex());
         savedEndRecord = new SavedEndRecord(disk, recordWorker);
         JournalEnd snapshotEnd = snapshot.journalIndex().getEnd();
@@ -78,6 +80,15 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return journal.getIndex().getEnd();
     }
 
+    /**
+     * Returns how far the journal once reached. After a read error, that has no bound while the replica is recovering.
+     */
+    JournalEnd getReachedEnd(boolean recovering) {
+        return recovering && journal.wasShortenedByReadError()
+                ? new JournalEnd(Long.MAX_VALUE, Long.MAX_VALUE)
+                : syncer.getSyncedEnd();
+    }
+
     JournalSyncer getSyncer() {
         return syncer;
     }
@@ -95,12 +106,12 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return Math.max(savedEndRecord.getPosition(), startRecord.hasStarted() ? LogRecord.HEADER_LENGTH : 0);
     }
 
-    /** Records that the entries up to {@code savedPosition} are saved, if that is due. */
-    void recordSavedPosition(long nowNs, long savedPosition) {
+    /** Records that the entries up to {@code savedPosition} are saved in {@code epoch}, if that is due. */
+    void recordSavedPosition(long nowNs, long epoch, long savedPosition) {
         if (savedPosition > 0) {
-            startRecord.onEntrySaved();
+            startRecord.onEntrySaved(Recoveries.getRecoveryNumber(epoch));
         }
-        savedEndRecord.poll(nowNs, Math.min(savedPosition, syncer.getSyncedPosition()));
+        savedEndRecord.poll(nowNs, journal.getIndex(), Math.min(savedPosition, syncer.getSyncedPosition()));
     }
 
     OutputLog getOutputLog() {

@@ -7,7 +7,6 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.log.SegmentIdentities;
 import com.wakefield.wex.replication.log.ValueFile;
-import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +35,7 @@ public final class StorageVerifier {
         long journalPosition = 0;
         long outputPosition = 0;
         for (String name : SnapshotStore.listNewestFirst(disk)) {
-            Optional<SnapshotStore.Header> header =
-                    ChecksummedFiles.read(disk, name, input -> SnapshotStore.readHeader(name, input));
+            Optional<SnapshotStore.Header> header = SnapshotStore.readHeader(disk, name);
             if (header.isPresent()) {
                 header.get().identity().ifPresent(owner -> identitiesByName.put(name, owner));
                 journalPosition =

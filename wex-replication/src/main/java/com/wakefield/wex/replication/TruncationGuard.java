@@ -4,7 +4,6 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
@@ -34,10 +33,7 @@ final class TruncationGuard {
      * identifies the one process that wrote the rest of the epoch.
      */
     void checkCommonPrefix(Peer primary, long epoch, int primaryChecksum) {
-        int ownChecksum = storage.getJournal().getIndex().getFirstChecksum(epoch);
-        if (ownChecksum != primaryChecksum
-                && ownChecksum != JournalIndex.UNKNOWN_CHECKSUM
-                && primaryChecksum != JournalIndex.UNKNOWN_CHECKSUM) {
+        if (!storage.getJournal().getIndex().matchesFirstChecksum(epoch, primaryChecksum)) {
             throw createDisagreement(primary, "starts epoch " + epoch + " with another entry");
         }
     }

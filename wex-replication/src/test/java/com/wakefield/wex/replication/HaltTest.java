@@ -77,7 +77,7 @@ class HaltTest {
     @Test
     void shouldStepDownInsteadOfHaltingWhenAConsumerHasSeenALaterEpoch() {
         TestReplica oldPrimary = replicaSet.waitForPrimary();
-        long oldEpoch = oldPrimary.getReplica().getEpoch();
+
         oldPrimary.getProcess().pause();
         replicaSet.waitUntil(
                 () -> replicas.stream().filter(TestReplica::isPrimary).count() == 2);
@@ -87,9 +87,7 @@ class HaltTest {
                 .orElseThrow()
                 .getReplica();
 
-        oldPrimary
-                .getReplica()
-                .verifySeenEntry(oldEpoch, new JournalEnd(successor.getEpoch(), successor.getEndPosition()));
+        oldPrimary.getReplica().verifySeenEntry(new JournalEnd(successor.getEpoch(), successor.getEndPosition()), 0);
 
         assertThat(oldPrimary.isPrimary()).isFalse();
         oldPrimary.getProcess().resume();
@@ -98,9 +96,7 @@ class HaltTest {
 
     private void verifySeenEntry(JournalEnd seenEnd) {
         TestReplica primary = replicaSet.waitForPrimary();
-        primary.getProcess()
-                .execute(() -> primary.getReplica()
-                        .verifySeenEntry(primary.getReplica().getEpoch(), seenEnd));
+        primary.getProcess().execute(() -> primary.getReplica().verifySeenEntry(seenEnd, 0));
     }
 
     private void assertAllReplicasHalt(String cause) {

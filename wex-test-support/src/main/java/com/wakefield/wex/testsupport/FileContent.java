@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
  */
 final class FileContent {
     private static final int SECTOR_LENGTH = 512;
+    private static final int PAGE_LENGTH = 4096;
+    private static final long NO_PAGE = Long.MIN_VALUE;
     private static final byte[] ZERO_SECTOR = new byte[SECTOR_LENGTH];
 
     private final List<byte[]> sectors = new ArrayList<>();
@@ -27,6 +29,23 @@ final class FileContent {
 
     private long size;
     private long syncedSize;
+    private long unreadablePageOffset = NO_PAGE;
+
+    void makePageUnreadable(long fileOffset) {
+        unreadablePageOffset = fileOffset - fileOffset % PAGE_LENGTH;
+    }
+
+    boolean overlapsUnreadablePage(long fileOffset, long length) {
+        return fileOffset < unreadablePageOffset + PAGE_LENGTH && fileOffset + length > unreadablePageOffset;
+    }
+
+    /** Returns whether the range can be written. An unreadable page that it covers becomes readable. */
+    boolean prepareWrite(long fileOffset, long length) {
+        if (fileOffset <= unreadablePageOffset && fileOffset + length >= unreadablePageOffset + PAGE_LENGTH) {
+            unreadablePageOffset = NO_PAGE;
+        }
+        return !overlapsUnreadablePage(fileOffset, length);
+    }
 
     long getSize() {
         return size;
@@ -59,6 +78,9 @@ final class FileContent {
     }
 
     void truncate(long newSize) {
+        if (newSize <= unreadablePageOffset) {
+            unreadablePageOffset = NO_PAGE;
+        }
         if (newSize < size) {
             for (int index = getSectorIndex(newSize); index <= getSectorIndex(size - 1); index++) {
                 int keptLength = (int) Math.max(0, newSize - (long) index * SECTOR_LENGTH);

@@ -207,6 +207,14 @@ public final class SimulatedDisk implements DiskTree {
         failingReads = fileNameFilter;
     }
 
+    /**
+     * Makes the page at {@code fileOffset} of the file {@code name} unreadable until it is overwritten or truncated. As
+     * on Linux, a write to a part of that page fails too, because it has to read the rest.
+     */
+    public void makePageUnreadable(String name, long fileOffset) {
+        getContent(name).makePageUnreadable(fileOffset);
+    }
+
     /** Returns a view, only for reading, of what is certain to survive a power loss. */
     public SimulatedDisk createDurableView() {
         SimulatedDisk view = new SimulatedDisk(simulation, description, syncedFiles, true);
@@ -326,7 +334,8 @@ public final class SimulatedDisk implements DiskTree {
         @Override
         public int read(ByteBuffer destination, long fileOffset) {
             blockFor(readLatencyNs);
-            if (simulation.getCurrentProcess() != null && failingReads.test(name)) {
+            if ((simulation.getCurrentProcess() != null && failingReads.test(name))
+                    || content.overlapsUnreadablePage(fileOffset, destination.remaining())) {
                 throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
             }
             return getOpenContent().read(destination, fileOffset, durableOnly);
@@ -336,6 +345,9 @@ public final class SimulatedDisk implements DiskTree {
         public void write(ByteBuffer source, long fileOffset) {
             beginModification();
             long length = source.remaining();
+            if (!content.prepareWrite(fileOffset, length)) {
+                throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
+            }
             if (capacityBytes != Long.MAX_VALUE) {
                 long maxSize = content.getSize() + Math.max(0, capacityBytes - getUsedBytes());
                 length = Math.max(0, Math.min(length, maxSize - fileOffset));
@@ -355,6 +367,11 @@ public final class SimulatedDisk implements DiskTree {
         public void truncate(long size) {
             beginModification();
             getOpenContent().truncate(size);
+        }
+
+        @Override
+        public boolean isUnlinked() {
+            return files.get(name) != content;
         }
 
         @Override

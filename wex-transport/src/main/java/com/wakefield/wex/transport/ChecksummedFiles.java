@@ -56,7 +56,7 @@ public final class ChecksummedFiles {
         }
     }
 
-    /** Verifies the file {@code name}, and parses it only if it exists and is intact. */
+    /** Verifies the file {@code name}, and parses it only if it exists, is readable and is intact. */
     public static <T> Optional<T> read(Disk disk, String name, ContentReader<T> reader) {
         try (DiskFile file = disk.openReadOnly(name).orElse(null)) {
             if (file == null || !isIntact(file)) {
@@ -78,11 +78,13 @@ public final class ChecksummedFiles {
         CRC32C crc = new CRC32C();
         ByteBuffer buffer = ByteBuffer.allocate(BUFFER_LENGTH);
         for (long fileOffset = 0; fileOffset < contentLength; fileOffset += BUFFER_LENGTH) {
-            file.read(buffer.clear().limit((int) Math.min(BUFFER_LENGTH, contentLength - fileOffset)), fileOffset);
+            if (!file.tryRead(
+                    buffer.clear().limit((int) Math.min(BUFFER_LENGTH, contentLength - fileOffset)), fileOffset)) {
+                return false;
+            }
             crc.update(buffer.flip());
         }
-        file.read(buffer.clear(), contentLength);
-        return buffer.getInt(0) == (int) crc.getValue();
+        return file.tryRead(buffer.clear(), contentLength) && buffer.getInt(0) == (int) crc.getValue();
     }
 
     private static final class SequentialChannel implements ByteChannel {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /** An open file. Written data survives a process crash at once, and a power loss after {@link #sync}. */
@@ -7,10 +8,23 @@ public interface DiskFile extends AutoCloseable {
     /** Reads until {@code destination} is full or the file ends, and returns the number of bytes read. */
     int read(ByteBuffer destination, long fileOffset);
 
+    /** Like {@link #read}, but returns false after an I/O error, for a caller that repairs damage. */
+    default boolean tryRead(ByteBuffer destination, long fileOffset) {
+        try {
+            read(destination, fileOffset);
+            return true;
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
     /** Writes all of {@code source}. A gap between the end of the file and {@code fileOffset} reads as zeros. */
     void write(ByteBuffer source, long fileOffset);
 
     long getSize();
+
+    /** Returns whether the name that this file was opened by now refers to no file, or to another one. */
+    boolean isUnlinked();
 
     /** Shortens the file to {@code size} bytes. Has no effect on a file that is not longer. */
     void truncate(long size);

@@ -65,6 +65,11 @@ final class PacedFile implements DiskFile {
     }
 
     @Override
+    public boolean isUnlinked() {
+        return file.isUnlinked();
+    }
+
+    @Override
     public void sync() {
         dirtyLength = 0;
         file.sync();

@@ -2,13 +2,13 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -71,13 +71,29 @@ public abstract class CachedLog implements AutoCloseable {
                 Job.READ, ioWorker, () -> accessFiles(task), onComplete, () -> onComplete.accept(failureResult));
     }
 
-    /** Writes the first {@code length} bytes of {@code records} over damaged ones, on the I/O thread. */
-    public final void repairRecords(RecordBuffer records, int length, Runnable onComplete, Runnable onFailure) {
-        Function<SegmentFiles, Runnable> task = files -> {
+    /**
+     * Writes the first {@code length} bytes of {@code records} over damaged ones, on the I/O thread.
+     *
+     * @param onComplete gets the first position that is known to have been damaged: the start of the segment if that
+     *     had no file
+     */
+    public final void repairRecords(RecordBuffer records, int length, Consumer<Long> onComplete, Runnable onFailure) {
+        Function<SegmentFiles, Long> task = files -> {
+            long position = records.getRecord(0).getPosition();
+            boolean hadFile = directory.hasFile(position);
+            // The open file may have been deleted.
+            files.close();
             records.store(files, 0, length);
-            return onComplete;
+            return hadFile ? position : directory.getSegmentPosition(position);
         };
-        failures.submit(Job.REPAIR, ioWorker, () -> accessFiles(task), Runnable::run, onFailure);
+        failures.submit(Job.REPAIR, ioWorker, () -> accessFiles(task), onComplete, onFailure);
+    }
+
+    /** Returns whether any byte of a range is in a raw segment. This blocks on the disk. */
+    public final boolean hasRawFile(long startPosition, long limitPosition) {
+        return directory
+                .listRawSegments()
+                .anyMatch(position -> position < limitPosition && position + sizes.segmentLength() > startPosition);
     }
 
     /** Returns whether a segment that starts before {@code position} has no file. This blocks on the archive. */
@@ -85,16 +101,9 @@ public abstract class CachedLog implements AutoCloseable {
         return directory.hasMissingSegment(position);
     }
 
-    /**
-     * Returns the name of the file with the written byte at {@code position}, if it is gone and was never compressed.
-     */
-    public final Optional<String> findDeletedRawFile(long position) {
-        Disk disk = directory.getDisk();
-        // The order follows the steps of a compression.
-        return Optional.of(directory.getRawName(position))
-                .filter(name -> !disk.exists(name)
-                        && !disk.exists(directory.getCompressedName(position))
-                        && !directory.mayBeCompressed(position));
+    /** Throws a {@link DataDeletedException} if the current segment has been deleted or replaced. This blocks. */
+    public final void requireLinked() {
+        directory.getCurrentSegment().requireLinked();
     }
 
     public final BackgroundFailures getFailures() {
@@ -135,6 +144,7 @@ public abstract class CachedLog implements AutoCloseable {
     public void close() {
         workerFiles.close();
         loopFiles.close();
+        directory.getCurrentSegment().close();
         cache.free();
     }
 

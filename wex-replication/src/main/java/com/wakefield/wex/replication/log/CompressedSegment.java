@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.wakefield.wex.transport.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -90,15 +91,15 @@ final class CompressedSegment implements AutoCloseable {
         file.close();
     }
 
-    /** Returns the uncompressed length of the block, or 0 if it is damaged. */
+    /** Returns the uncompressed length of the block, or 0 if it is damaged or unreadable. */
     private int loadBlock(int blockNumber) {
         if (blockNumber != loadedBlockNumber) {
             int fileOffset = index.getStartOffset(blockNumber);
-            int frameLength =
-                    file.read(ByteBuffer.wrap(frame, 0, index.getEndOffset(blockNumber) - fileOffset), fileOffset);
             try {
+                int frameLength =
+                        file.read(ByteBuffer.wrap(frame, 0, index.getEndOffset(blockNumber) - fileOffset), fileOffset);
                 loadedLength = decompressor.decompressByteArray(block, 0, block.length, frame, 0, frameLength);
-            } catch (ZstdException e) {
+            } catch (ZstdException | UncheckedIOException e) {
                 loadedLength = 0;
             }
             loadedBlockNumber = blockNumber;

@@ -27,7 +27,7 @@ public final class IdentityFile {
 
     private IdentityFile() {}
 
-    /** Returns nothing if the file is missing or damaged. */
+    /** Returns nothing if the file is missing, damaged or unreadable. */
     public static Optional<DataIdentity> read(Disk disk) {
         Matcher envelope = ENVELOPE.matcher(readText(disk, NAME));
         if (!envelope.matches() || !envelope.group(4).equals(formatChecksum(envelope.group(1)))) {
@@ -75,7 +75,7 @@ public final class IdentityFile {
         ByteBuffer bytes = ByteBuffer.allocate(MAX_LENGTH);
         disk.openReadOnly(name).ifPresent(file -> {
             try (file) {
-                file.read(bytes, 0);
+                file.tryRead(bytes, 0);
             }
         });
         return US_ASCII.decode(bytes.flip()).toString();

@@ -4,19 +4,23 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sequenced inputs of a replica. An entry is part of the journal as soon as it is in the ring buffer. The
  * {@link JournalWriter} follows, so a stalled disk does not block the event loop.
  */
 public final class Journal extends CachedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+
     private final SegmentPreallocator preallocator;
     private final JournalWriter writer;
     private final boolean syncBeforeAck;
@@ -25,6 +29,7 @@ public final class Journal extends CachedLog {
     private JournalIndex index;
     private int openPayloadLength;
     private long lastTimestampNs;
+    private boolean shortenedByReadError;
 
     /**
      * Opens the journal, extending {@code index} with the intact entries on disk that follow it.
@@ -52,6 +57,9 @@ public final class Journal extends CachedLog {
                     durablePosition = entry.getEndPosition();
                 }
             }
+        } catch (UncheckedIOException e) {
+            LOG.warn("the journal is unreadable from position {}: {}", index.getEndPosition(), e.getMessage());
+            shortenedByReadError = true;
         }
         resetEndPosition(index.getEndPosition());
         rewriteEntries(durablePosition);
@@ -64,12 +72,18 @@ public final class Journal extends CachedLog {
         writer = new JournalWriter(loop, getDirectory(), getCache(), sizes.ringLength(), syncBeforeAck);
         writer.resetPositions(snapshotPosition, getEndPosition());
         preallocator = new SegmentPreallocator(loop, this);
+        getDirectory().resetCurrentSegment(getEndPosition());
     }
 
-    /** Returns the exception that stops a replica whose unsaved entry at {@code position} is damaged. */
-    public static UncheckedIOException createDamageException(long position) {
-        return new UncheckedIOException(new IOException(
-                "the journal entry at position " + position + " is damaged; restart this replica to repair it"));
+    /** Returns the exception that ends a replica whose unsaved entry at {@code position} is damaged. */
+    public static DataDeletedException createDamageException(long position) {
+        return new DataDeletedException(
+                "the journal entry at position " + position + " is damaged; restarting repairs it");
+    }
+
+    /** Returns whether entries may follow those that were readable when this journal was opened. */
+    public boolean wasShortenedByReadError() {
+        return shortenedByReadError;
     }
 
     public JournalIndex getIndex() {

@@ -49,6 +49,12 @@ public final class JournalIndex {
         return firstChecksumsByEpoch.getOrDefault(epoch, UNKNOWN_CHECKSUM);
     }
 
+    /** Returns false if {@code checksum} and that of the first entry of {@code epoch} are both known, and differ. */
+    public boolean matchesFirstChecksum(long epoch, int checksum) {
+        int ownChecksum = getFirstChecksum(epoch);
+        return ownChecksum == checksum || ownChecksum == UNKNOWN_CHECKSUM || checksum == UNKNOWN_CHECKSUM;
+    }
+
     /** Reads the first checksums that a snapshot of version 1 lacks from {@code files}, where they are intact. */
     public void loadFirstChecksums(SegmentFiles files) {
         RecordBuffer entries = new RecordBuffer(LogRecord.MAX_LENGTH);

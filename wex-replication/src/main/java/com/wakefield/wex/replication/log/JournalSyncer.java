@@ -90,6 +90,11 @@ public final class JournalSyncer implements AutoCloseable {
         return !writer.isRunning() && !recording && getSyncedPosition() == journal.getEndPosition();
     }
 
+    /** See {@link ValueFile#requireLinked}. */
+    public void requireLinked() {
+        recordFile.requireLinked();
+    }
+
     /** Starts a sync if one is due. */
     public void poll(long nowNs) {
         boolean running = writer.isRunning();

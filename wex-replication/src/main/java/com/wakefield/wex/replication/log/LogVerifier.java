@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
 import java.util.function.Consumer;
 
 /** Reads a whole log on the calling thread, and tells damage from its end. The replica may be running. */
@@ -54,9 +55,13 @@ public final class LogVerifier {
         }
     }
 
-    /** Verifies checksums. The output log has no record of its end, so a later intact record also proves damage. */
+    /**
+     * Verifies checksums. The output log's files are not preallocated, so only one partly written record may follow its
+     * end.
+     */
     public static Result verifyOutputLog(Disk disk, LogSizes sizes) {
         long expectedPosition = findCompressedEnd(disk, LogKind.OUTPUT, sizes);
+        long writtenPosition = findWrittenEnd(new SegmentDirectory(disk, LogKind.OUTPUT, sizes));
         RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
         long recordCount = 0;
         long position = 0;
@@ -72,12 +77,35 @@ public final class LogVerifier {
                 position += length;
             } while (length > 0);
         }
+        if (!isPartlyWritten(batch.getRecord(0), position, writtenPosition - position)) {
+            return new Result(recordCount, position, Math.max(expectedPosition, writtenPosition));
+        }
         for (int offset = 1; offset < RecordBuffer.BATCH_LENGTH; offset++) {
             if (batch.getValidLength(offset, RecordBuffer.BATCH_LENGTH - offset, position + offset) > 0) {
                 return new Result(recordCount, position, Math.max(expectedPosition, position + offset));
             }
         }
         return new Result(recordCount, position, expectedPosition);
+    }
+
+    private static boolean isPartlyWritten(LogRecord record, long position, long writtenLength) {
+        return writtenLength < LogRecord.HEADER_LENGTH
+                || (record.getPosition() == position
+                        && writtenLength < record.getLength()
+                        && record.getLength() <= LogRecord.MAX_LENGTH);
+    }
+
+    /** Returns the end of the last raw file that is not empty. */
+    private static long findWrittenEnd(SegmentDirectory directory) {
+        long endPosition = 0;
+        for (long segmentPosition : directory.listRawSegments().toArray()) {
+            try (DiskFile file = directory.openRawReadOnly(segmentPosition).orElse(null)) {
+                if (file != null && file.getSize() > 0) {
+                    endPosition = segmentPosition + file.getSize();
+                }
+            }
+        }
+        return endPosition;
     }
 
     /** Returns a lower bound of the end of the whole records in compressed segments. */

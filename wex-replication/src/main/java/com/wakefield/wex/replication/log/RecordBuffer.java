@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.protocol.LogRecord;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.agrona.BufferUtil;
@@ -39,6 +40,7 @@ public final class RecordBuffer {
 
     /**
      * Reads from {@code position} to offset 0, and returns the length of the valid records up to {@code limitPosition}.
+     * A read error is thrown only if it affects the first record.
      */
     public int load(SegmentFiles files, long position, long limitPosition) {
         int maxLength = (int) Math.max(0, Math.min(buffer.capacity(), limitPosition - position));
@@ -102,7 +104,15 @@ public final class RecordBuffer {
     }
 
     private int readRecords(SegmentFiles files, long position, int maxLength) {
-        files.read(byteBuffer.limit(maxLength).position(0), position);
+        try {
+            files.read(byteBuffer.limit(maxLength).position(0), position);
+        } catch (UncheckedIOException e) {
+            int validLength = getValidLength(0, byteBuffer.position(), position);
+            if (validLength == 0) {
+                throw e;
+            }
+            return validLength;
+        }
         return getValidLength(0, byteBuffer.position(), position);
     }
 

@@ -145,6 +145,10 @@ public final class SegmentCompressor {
     private String detachRawFile(long segmentPosition) {
         String rawName = directory.getRawName(segmentPosition);
         String detachedName = directory.getTemporaryName("detached");
+        // The first transition keeps the segment from seeming missing, and the second closes the handles on its raw
+        // file.
+        directory.recordTransition(segmentPosition);
+        directory.getCurrentSegment().releaseFile(rawName);
         if (directory.getDisk().exists(rawName)) {
             directory.getDisk().rename(rawName, detachedName);
         }

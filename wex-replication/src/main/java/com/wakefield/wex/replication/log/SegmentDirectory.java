@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.IoScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,6 +41,7 @@ final class SegmentDirectory {
     private final AtomicLong transitionCount;
     private final Object creationLock;
     private final Object decompressionLock;
+    private final CurrentSegment currentSegment;
 
     SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
         this.disk = disk;
@@ -50,6 +52,7 @@ final class SegmentDirectory {
         this.transitionCount = new AtomicLong();
         this.creationLock = new Object();
         this.decompressionLock = new Object();
+        this.currentSegment = new CurrentSegment(disk);
     }
 
     /** Creates a view of {@code directory} that shares its state, and whose file access {@code scheduler} paces. */
@@ -62,6 +65,7 @@ final class SegmentDirectory {
         this.transitionCount = directory.transitionCount;
         this.creationLock = directory.creationLock;
         this.decompressionLock = directory.decompressionLock;
+        this.currentSegment = directory.currentSegment;
     }
 
     /** Lists the files, so that later writes at the end of the log need not access the archive. */
@@ -75,6 +79,32 @@ final class SegmentDirectory {
 
     Disk getDisk() {
         return disk;
+    }
+
+    CurrentSegment getCurrentSegment() {
+        return currentSegment;
+    }
+
+    /** Makes the segment that holds {@code position} the current one, after the end of the log has moved there. */
+    void resetCurrentSegment(long position) {
+        currentSegment.requireLinked();
+        currentSegment.close();
+        if (hasRawFile(position)) {
+            currentSegment.advanceTo(getRawName(position));
+        }
+    }
+
+    boolean hasRawFile(long position) {
+        return disk.exists(getRawName(position));
+    }
+
+    /** Returns whether the segment that holds {@code position} exists in any form. This can block on the archive. */
+    boolean hasFile(long position) {
+        String name = getCompressedName(position);
+        return hasRawFile(position)
+                || disk.exists(name)
+                || (mayBeCompressed(position)
+                        && findArchive().filter(archive -> archive.exists(name)).isPresent());
     }
 
     /** Returns nothing for a directory of the first release. */
@@ -185,26 +215,45 @@ final class SegmentDirectory {
     }
 
     private @Nullable CompressedSegment openCompressed(Disk location, long segmentPosition) {
-        return location.openReadOnly(getCompressedName(segmentPosition))
-                .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength, identity))
-                .orElse(null);
+        String name = getCompressedName(segmentPosition);
+        DiskFile file = location.openReadOnly(name).orElse(null);
+        try {
+            return file == null ? null : CompressedSegment.open(file, segmentPosition, segmentLength, identity);
+        } catch (UncheckedIOException e) {
+            // Copying all segments of an archive that is only unavailable could fill the data disk.
+            if (!location.equals(disk)) {
+                requireReadableEnd(location, name);
+            }
+            LOG.warn("ignoring a compressed segment: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private static void requireReadableEnd(Disk location, String name) {
+        try (DiskFile file = location.openReadOnly(name).orElse(null)) {
+            if (file != null) {
+                file.read(ByteBuffer.allocate(1), Math.max(0, file.getSize() - 1));
+            }
+        }
     }
 
     /**
      * Opens the raw form of a segment for writing. A compressed segment is decompressed first; only repair does that.
      */
     DiskFile openWritable(long segmentPosition) {
-        if (mayBeCompressed(segmentPosition) && !disk.exists(getRawName(segmentPosition))) {
+        if (mayBeCompressed(segmentPosition) && !hasRawFile(segmentPosition)) {
             decompressSegment(segmentPosition);
         }
         synchronized (creationLock) {
+            currentSegment.advanceTo(getRawName(segmentPosition));
             return openRawFile(getRawName(segmentPosition));
         }
     }
 
     /** Returns whether the segment that holds {@code position} certainly exists in no form. */
     boolean isMissing(long position) {
-        return !mayBeCompressed(position) && !disk.exists(getRawName(position));
+        // The order follows the steps of a compression.
+        return !hasRawFile(position) && !mayBeCompressed(position);
     }
 
     /** Renames the file {@code name} to the segment that holds {@code position}, unless that exists. */
@@ -257,6 +306,7 @@ final class SegmentDirectory {
                         file.sync();
                     }
                 });
+        resetCurrentSegment(position);
     }
 
     private void decompressSegment(long segmentPosition) {
@@ -267,7 +317,7 @@ final class SegmentDirectory {
 
     private void writeRawForm(long segmentPosition) {
         try (CompressedSegment segment = openCompressed(segmentPosition)) {
-            if (segment == null || disk.exists(getRawName(segmentPosition))) {
+            if (segment == null || hasRawFile(segmentPosition)) {
                 return;
             }
             LOG.info("decompressing {} to modify it", getCompressedName(segmentPosition));

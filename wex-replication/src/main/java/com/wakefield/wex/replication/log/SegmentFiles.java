@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
@@ -38,7 +39,8 @@ public final class SegmentFiles implements AutoCloseable {
 
     /**
      * Fills {@code destination} from {@code position}, up to the first byte that no file holds. An open raw file can be
-     * recycled as another segment, so a caller that gets invalid records must {@link #close} and read once more.
+     * recycled as another segment, so a caller that gets invalid records must {@link #close} and read once more. After
+     * a read error, {@code destination} has the bytes before it.
      */
     void read(ByteBuffer destination, long position) {
         long nextPosition = position;
@@ -85,6 +87,8 @@ public final class SegmentFiles implements AutoCloseable {
             if (rawFile != null) {
                 rawFile.sync();
                 lastSegmentPosition = position;
+            } else if (startPosition < endPosition && directory.isMissing(position)) {
+                throw new DataDeletedException(directory.getDisk(), directory.getRawName(position));
             } else {
                 skippedSegment = true;
             }

@@ -39,8 +39,9 @@ public final class SegmentHeader {
     /** Returns nothing if {@code file} has no intact header. */
     static Optional<DataIdentity> read(DiskFile file) {
         ByteBuffer bytes = ByteBuffer.allocate(SECTOR_LENGTH).order(LITTLE_ENDIAN);
-        file.read(bytes, 0);
-        if (bytes.getLong(0) != MAGIC || bytes.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
+        if (!file.tryRead(bytes, 0)
+                || bytes.getLong(0) != MAGIC
+                || bytes.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
             return Optional.empty();
         }
         FormatVersions.check("a raw segment", bytes.getInt(VERSION_OFFSET), FORMAT_VERSION);

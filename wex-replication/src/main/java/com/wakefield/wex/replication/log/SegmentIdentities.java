@@ -114,6 +114,10 @@ public final class SegmentIdentities {
             return Optional.ofNullable(
                             file == null ? null : BlockIndex.readFrom(file, position, log.getSegmentLength()))
                     .flatMap(BlockIndex::findIdentity);
+        } catch (UncheckedIOException e) {
+            // Each later reader compares the identity too.
+            LOG.warn("cannot read the identity of a compressed segment: {}", e.getMessage());
+            return Optional.empty();
         }
     }
 }

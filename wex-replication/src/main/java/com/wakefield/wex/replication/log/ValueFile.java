@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.log;
 
+import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
@@ -8,18 +9,26 @@ import java.util.zip.CRC32C;
 
 /**
  * A few numbers in a file that fits one disk sector, so that overwriting it is atomic: a CRC-32C, the format version,
- * and the values, all big-endian. A missing or damaged file reads as zeros, like an empty disk. So do values after
- * those that the file has.
+ * and the values, all big-endian. A missing, damaged or unreadable file reads as zeros, like an empty disk. So do
+ * values after those that the file has.
  */
 public final class ValueFile implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final int SECTOR_LENGTH = 512;
     private static final int HEADER_LENGTH = 2 * Integer.BYTES;
 
+    private final Disk disk;
+    private final String name;
     private final DiskFile file;
 
     public ValueFile(Disk disk, String name) {
+        this.disk = disk;
+        this.name = name;
         file = disk.open(name);
+        if (isDamaged(disk, name)) {
+            // A part of an unreadable page cannot be overwritten.
+            file.truncate(0);
+        }
         disk.syncDirectory();
     }
 
@@ -46,6 +55,16 @@ public final class ValueFile implements AutoCloseable {
                 .asLongBuffer()
                 .put(values);
         file.write(bytes.putInt(0, computeChecksum(bytes)).clear(), 0);
+        if (file.getSize() > bytes.capacity()) {
+            file.truncate(bytes.capacity());
+        }
+    }
+
+    /** Throws a {@link DataDeletedException} if the file has been deleted or replaced. */
+    public void requireLinked() {
+        if (file.isUnlinked()) {
+            throw new DataDeletedException(disk, name);
+        }
     }
 
     public void sync() {
@@ -61,7 +80,10 @@ public final class ValueFile implements AutoCloseable {
         ByteBuffer bytes = ByteBuffer.allocate(SECTOR_LENGTH);
         disk.openReadOnly(name).ifPresent(file -> {
             try (file) {
-                file.read(bytes, 0);
+                if (!file.tryRead(bytes, 0)) {
+                    // Zeros have a wrong checksum.
+                    bytes.clear().put(new byte[SECTOR_LENGTH]);
+                }
             }
         });
         return bytes.flip();

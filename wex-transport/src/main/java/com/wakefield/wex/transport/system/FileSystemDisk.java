@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -121,7 +122,7 @@ public final class FileSystemDisk implements DiskTree {
 
     @Override
     public boolean exists(String name) {
-        return Files.exists(directory.resolve(name));
+        return readFileKey(directory.resolve(name)).isPresent();
     }
 
     @Override
@@ -180,6 +181,18 @@ public final class FileSystemDisk implements DiskTree {
             return !Files.getFileStore(subdirectory).equals(Files.getFileStore(directory));
         } catch (IOException e) {
             throw describeFailure("find the device of", subdirectory, e);
+        }
+    }
+
+    /** Returns the device and inode of {@code path}. Unlike {@link Files#exists}, this throws on an I/O error. */
+    static Optional<Object> readFileKey(Path path) {
+        try {
+            return Optional.of(
+                    Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw describeFailure("read the attributes of", path, e);
         }
     }
 

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.agrona.CloseHelper;
 
 /** A file of a {@link FileSystemDisk}. */
@@ -14,11 +15,18 @@ final class FileSystemFile implements DiskFile {
     private final Path path;
     private final PageCacheControl pageCache;
     private final FileChannel channel;
+    private final Optional<Object> fileKey;
 
     FileSystemFile(Path path, PageCacheControl pageCache, OpenOption... options) throws IOException {
         this.path = path;
         this.pageCache = pageCache;
         this.channel = FileChannel.open(path, options);
+        try {
+            this.fileKey = FileSystemDisk.readFileKey(path);
+        } catch (UncheckedIOException e) {
+            close();
+            throw e;
+        }
     }
 
     @Override
@@ -66,6 +74,12 @@ final class FileSystemFile implements DiskFile {
         } catch (IOException e) {
             throw FileSystemDisk.describeFailure("truncate", path, e);
         }
+    }
+
+    /** No other file can get the key of one that is open. */
+    @Override
+    public boolean isUnlinked() {
+        return fileKey.isEmpty() || !fileKey.equals(FileSystemDisk.readFileKey(path));
     }
 
     @Override

@@ -1,0 +1,133 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.transport.DiskFile;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files of one replica that are unreadable, or that have another length than they should. */
+class DamagedFileTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.SNAPSHOT_INTERVAL_BYTES);
+
+    private final TestReplica backup = replicaSet.getBackups().get(0);
+    private final SimulatedDisk disk = backup.getDisk();
+
+    @BeforeEach
+    void saveHistory() {
+        replicaSet.saveInputs(200);
+        replicaSet.finishBackgroundWork();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "snapshot-.*, 0, 0",
+        "snapshot-.*, 1, 0",
+        "journal-.*log, 0, 0",
+        "journal-.*log, 0, 4096",
+        "output-.*log, 0, 4096",
+        "journal-.*zst, 2, 0",
+        "output-.*zst, 2, 0",
+        "epoch, 0, 0",
+        "synced-end, 0, 0",
+        "saved-end, 0, 0",
+        "identity, 0, 0"
+    })
+    void shouldRepairAnUnreadablePageAtTheNextStart(String fileNameRegex, int fileIndex, int fileOffset) {
+        backup.crash();
+        disk.makePageUnreadable(backup.listFiles(fileNameRegex).get(fileIndex), fileOffset);
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+        assertThat(backup.findDamagedSubjects()).isEmpty();
+    }
+
+    @Test
+    void shouldElectNoPrimaryWhileReadErrorsHideBothCopiesOfASavedEntry() {
+        backup.crash();
+        replicaSet.saveInputs(1);
+        for (TestReplica replica : replicaSet.getReplicas()) {
+            if (replica != backup) {
+                replica.losePower();
+                replica.getDisk().setFailingReads(name -> name.matches("journal-.*log"));
+                replica.listFiles("synced-end|saved-end").forEach(replica.getDisk()::delete);
+            }
+        }
+
+        replicaSet.getReplicas().forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicaSet.getReplicas()).noneMatch(TestReplica::isServing);
+        replicaSet.getReplicas().forEach(replica -> replica.getDisk().setFailingReads(name -> false));
+        replicaSet.restartAll();
+        replicaSet.assertConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"epoch, true", "synced-end, true", "saved-end, true", "synced-end, false", "saved-end, false"})
+    void shouldRepairAValueFileThatHasGrown(String name, boolean restarts) {
+        try (DiskFile file = disk.open(name)) {
+            file.write(ByteBuffer.allocate(512), 0);
+        }
+
+        if (restarts) {
+            backup.crash();
+            backup.start();
+        }
+        replicaSet.saveInputs(1);
+
+        replicaSet.assertConvergence();
+        assertThat(ValueFile.read(disk, name, 1)[0]).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldRemoveADamagedSnapshotAtTheNextStart(int fileIndex) {
+        backup.crash();
+        disk.flipBit(backup.listFiles("snapshot-.*").get(fileIndex), 30, 0);
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+        assertThat(backup.findDamagedSubjects()).isEmpty();
+    }
+
+    @Test
+    void shouldRetainTwoIntactSnapshotsAndIgnoreOtherFiles() {
+        List<String> names = backup.listFiles("snapshot-.*");
+        disk.flipBit(names.get(1), 30, 0);
+        disk.open("snapshot-backup.tar").close();
+
+        while (names.containsAll(backup.listFiles("snapshot-.*bin"))) {
+            replicaSet.saveInputs(1);
+            replicaSet.getSimulation().runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(backup.listFiles("snapshot-.*"))
+                .hasSize(3)
+                .contains(names.get(0), "snapshot-backup.tar")
+                .doesNotContain(names.get(1));
+    }
+
+    @Test
+    void shouldTakeTheIdentityFromASnapshotWhenAllOtherFilesWithOneAreDeleted() {
+        backup.crash();
+        backup.listFiles("(?!snapshot-|synced-end).*").forEach(disk::delete);
+        backup.setJournalOrigin(new JournalOrigin(replicaSet.getDay().tradingDay(), TestReplicaSet.SET_NAME));
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+    }
+}

@@ -1,0 +1,55 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.replication.log.SegmentHeader;
+import com.wakefield.wex.transport.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage in raw output segments that no snapshot covers. */
+class OutputVerificationTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
+
+    private final TestReplica backup = replicaSet.getBackups().get(0);
+
+    @BeforeEach
+    void saveUncompressedHistory() {
+        backup.getDisk().setFailingSyncs(name -> name.startsWith("compressing"));
+        replicaSet.saveInputs(1000);
+        replicaSet.finishBackgroundWork();
+        backup.crash();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 40", "5, 100", "65, 1"})
+    void shouldFindDamageOfAnyLength(int firstSegmentIndex, int maxSegmentCount) {
+        backup.listFiles("output-.*log").stream()
+                .skip(firstSegmentIndex)
+                .limit(maxSegmentCount)
+                .forEach(name -> {
+                    try (DiskFile file = backup.getDisk().open(name)) {
+                        file.write(
+                                ByteBuffer.allocate((int) file.getSize() - SegmentHeader.LENGTH), SegmentHeader.LENGTH);
+                    }
+                });
+
+        assertThat(backup.findDamagedSubjects()).containsExactly("output log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, TestReplicaSet.INPUT_LENGTH + 1})
+    void shouldAcceptAPartlyWrittenLastRecord(int missingLength) {
+        try (DiskFile file = backup.getDisk().open(Collections.max(backup.listFiles("output-.*log")))) {
+            file.truncate(file.getSize() - missingLength);
+        }
+
+        assertThat(backup.findDamagedSubjects()).isEmpty();
+    }
+}

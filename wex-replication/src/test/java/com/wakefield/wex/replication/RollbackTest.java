@@ -1,0 +1,70 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All three disks return to an earlier state, and a consumer that has seen later entries connects to one backup. */
+class RollbackTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
+
+    private final List<TestReplica> replicas = replicaSet.getReplicas();
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void shouldHaltWhateverTheEpochOfTheLostEntry(int lostEpochCount) {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        IntStream.range(0, lostEpochCount).forEach(index -> replicaSet.restartAll());
+        replicaSet.saveInputs(1);
+        Replica<?> oldPrimary = replicaSet.waitForPrimary().getReplica();
+        JournalEnd seenEnd = new JournalEnd(oldPrimary.getEpoch(), oldPrimary.getEndPosition());
+        int epochChecksum = oldPrimary.getEpochChecksum(seenEnd.lastEpoch());
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica -> replica.getDisk().restoreImage(images.get(replicas.indexOf(replica))));
+        replicaSet.restartAll();
+        replicaSet.saveInputs(5);
+
+        tellBackup(seenEnd, epochChecksum);
+
+        replicas.forEach(replica ->
+                assertThat(replicaSet.waitForFailure(replica)).hasMessageContaining("lacks the saved entry"));
+    }
+
+    @Test
+    void shouldHaltWhenTheJournalsHaveLostARecovery() {
+        tellBackup(new JournalEnd(Recoveries.moveCounter(2, 1), 1_000), 0);
+
+        replicas.forEach(
+                replica -> assertThat(replicaSet.waitForFailure(replica)).hasMessageContaining("lacks recovery 1"));
+    }
+
+    @Test
+    void shouldNotHaltWhenOnlyTheBackupLacksTheEntry() {
+        TestReplica backup = replicaSet.getBackups().get(0);
+        backup.getProcess().pause();
+        replicaSet.saveInputs(5);
+        Replica<?> primary = replicaSet.waitForPrimary().getReplica();
+
+        backup.getReplica()
+                .verifySeenEntry(
+                        new JournalEnd(primary.getEpoch(), primary.getEndPosition()),
+                        primary.getEpochChecksum(primary.getEpoch()));
+        backup.getProcess().resume();
+
+        replicaSet.assertConvergence();
+    }
+
+    private void tellBackup(JournalEnd seenEnd, int epochChecksum) {
+        TestReplica backup = replicaSet.getBackups().get(0);
+        backup.getProcess().execute(() -> backup.getReplica().verifySeenEntry(seenEnd, epochChecksum));
+    }
+}
