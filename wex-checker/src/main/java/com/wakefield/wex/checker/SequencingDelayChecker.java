@@ -1,7 +1,9 @@
 package com.wakefield.wex.checker;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.FixDelivery;
@@ -19,6 +21,12 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class SequencingDelayChecker implements HistoryListener {
     private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
+
+    /** A FIX session's timestamp is the last nanosecond of its TransactTime's millisecond. */
+    private static final long FIX_RESOLUTION_NS = MILLISECONDS.toNanos(1);
+
+    /** Histories of the second release have a FIX session's timestamps in whole seconds, which time nothing. */
+    private static final long RELEASED_FIX_RESOLUTION_NS = SECONDS.toNanos(1);
 
     private final Findings findings;
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
@@ -52,10 +60,8 @@ final class SequencingDelayChecker implements HistoryListener {
     public void onRequest(int sessionNumber, RequestDecoder request, long timeNs) {
         Session session = getSession(sessionNumber);
         session.lastRequestId = request.requestId();
-        if (!session.isFix) {
-            session.unansweredRequests.put(
-                    request.requestId(), new Request(timeNs, nextFlush, session.unansweredRequests.size()));
-        }
+        session.unansweredRequests.put(
+                request.requestId(), new Request(timeNs, nextFlush, session.unansweredRequests.size()));
     }
 
     @Override
@@ -72,7 +78,6 @@ final class SequencingDelayChecker implements HistoryListener {
         session.lastInterruptedRequestId = session.lastRequestId;
     }
 
-    /** A FIX session's history has timestamps in whole seconds only. */
     @Override
     public void onFixMessage(int session, FixDelivery delivery, long msgSeqNum, long nextSeqNum) {
         getSession(session).isFix = true;
@@ -82,10 +87,14 @@ final class SequencingDelayChecker implements HistoryListener {
     public void onReport(int receivingSession, ReportDecoder report, long timeNs) {
         Session session = getSession(receivingSession);
         Request request = session.unansweredRequests.remove(report.requestId());
-        if (request == null || report.reportSequence() == 0) {
+        if (request == null
+                || report.reportSequence() == 0
+                || (session.isFix && report.timestampNs() % RELEASED_FIX_RESOLUTION_NS == 0)) {
             return;
         }
-        long sequencingNs = report.timestampNs() - updateOffsetNs(request, report, timeNs);
+        long resolutionNs = session.isFix ? FIX_RESOLUTION_NS : 0;
+        long sequencingNs =
+                report.timestampNs() - resolutionNs - updateOffsetNs(request, report, timeNs + resolutionNs);
         if (sequencingNs > request.flush.deadlineNs
                 && RequestTracker.isEffectOfOrderId(report.reportType())
                 && request.backlogCount <= request.flush.maxBacklogCount

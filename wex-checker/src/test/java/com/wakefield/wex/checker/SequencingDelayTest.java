@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
+import com.wakefield.wex.checker.history.FixDelivery;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -97,6 +98,17 @@ class SequencingDelayTest {
         assertThat(run.checkWithoutJournals().violations())
                 .flatExtracting(Violations::examples)
                 .containsExactly("request 3 of session 1 was ACCEPTED at least 19000 us after it was sent");
+    }
+
+    @Test
+    void shouldTimeAFixOrderToTheMillisecond() {
+        run.getWriter().recordFixMessage(BUYER, FixDelivery.LOGON, 1, 2, run.getNowNs());
+        processAfterMs(run.sendOrder(BUYER, 2, 100), 7);
+        processAfterMs(run.sendOrder(BUYER, 3, 100), 9);
+
+        assertThat(run.checkWithoutJournals().violations())
+                .flatExtracting(Violations::examples)
+                .containsExactly("request 3 of session 1 was ACCEPTED at least 8000 us after it was sent");
     }
 
     private void processAfterMs(ScriptedRun.Request request, int delayMs) {

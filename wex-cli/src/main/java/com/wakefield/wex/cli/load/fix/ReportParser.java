@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.load.fix;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
@@ -96,7 +96,7 @@ final class ReportParser {
                 .exchangeOrderId(getOptionalNumber(fields, FIX44Tags.SecondaryOrderID))
                 .leavesQuantity(fields.getDecimal(FIX44Tags.LeavesQty, 0))
                 // Rounded up, so that no feed is expected to show the event before it happened.
-                .timestampNs(SECONDS.toNanos(fields.getEpochSecond(FIX44Tags.TransactTime) + 1));
+                .timestampNs(MILLISECONDS.toNanos(fields.getEpochMilli(FIX44Tags.TransactTime) + 1) - 1);
         if (report.reportType() == ReportType.FILLED) {
             encoder.quantity(fields.getDecimal(FIX44Tags.LastQty, 0))
                     .price(fields.getPrice(FIX44Tags.LastPx))
