@@ -23,6 +23,7 @@
     <field name="session" id="2" type="int32"/>
     <field name="loginNumber" id="3" type="int32"/>
     <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
+    <field name="clientId" id="5" type="OptionalInt64" sinceVersion="3" description="As in Login."/>
   </sbe:message>
 
   <sbe:message name="OrderInput" id="33">

@@ -75,6 +75,8 @@
     <field name="loginNumber" id="2" type="int32"/>
     <field name="replayStart" id="3" type="ReplayStart" description="Applies to streams without a ResumeStream."/>
     <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
+    <field name="clientId" id="5" type="OptionalInt64" sinceVersion="3"
+      description="Random, and the same in all logins of one run of a program."/>
   </sbe:message>
 
   <sbe:message name="LoginAccepted" id="12">

@@ -48,6 +48,8 @@
     <field name="session" id="5" type="int32"/>
     <field name="loginNumber" id="6" type="int32"/>
     <field name="endsReplay" id="7" type="BooleanType" description="Set once for each SubscribeReports."/>
+    <field name="firstLoginNumber" id="8" type="OptionalInt32" sinceVersion="3"
+      description="Of the latest logins, the first with their clientId; 0 if they have none."/>
   </sbe:message>
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">
@@ -73,6 +75,7 @@
   <sbe:message name="LinkProbeReply" id="60" sinceVersion="2">
     <field name="timeNs" id="1" type="int64" description="On the sender's monotonic clock."/>
     <field name="maxQueuedNs" id="2" type="int64" description="The longest that the probe can have waited there."/>
+    <field name="appliedPosition" id="3" type="OptionalInt64" sinceVersion="3" description="Of a replica."/>
   </sbe:message>
 
   <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway or FIX gateway, for the inputs that follow.">
@@ -97,5 +100,7 @@
   <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">
     <field name="loginToken" id="1" type="int64"/>
     <field name="connected" id="2" type="BooleanType"/>
+    <field name="session" id="3" type="OptionalInt32" sinceVersion="3"/>
+    <field name="loginNumber" id="4" type="OptionalInt32" sinceVersion="3"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -10,7 +10,12 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -32,6 +37,13 @@ final class RetryQueue {
 
     /** An order that the library answers itself instead of sending it. */
     record Withdrawal(RequestDecoder request, Reason reason) {}
+
+    /** The order that a cancel or replace names. */
+    private record Target(long symbol, long firstOrderId) {
+        Target(RequestDecoder request) {
+            this(request.symbol(), request.firstOrderId());
+        }
+    }
 
     private static final class Repeats {
         private int unansweredCount;
@@ -141,7 +153,7 @@ final class RetryQueue {
     List<Withdrawal> resend(Connection connection, int loginNumber, long minCreationNs) {
         List<StoredRequest> unanswered = requests.copyFrom(Long.MIN_VALUE);
         Reason[] reasons = StaleOrders.findReasons(unanswered, firstUnsentRequestId, minCreationNs);
-        long[] nextOrderIds = findNextOrderIds(unanswered);
+        recordNextReplaceIds(unanswered);
         List<Withdrawal> withdrawals = new ArrayList<>();
         for (int index = 0; index < unanswered.size(); index++) {
             RequestDecoder request = unanswered.get(index).getRequest();
@@ -153,9 +165,9 @@ final class RetryQueue {
             appendRequest(unanswered.get(index), connection, loginNumber);
             if (isStale) {
                 encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());
-            } else if (request.action() == Action.CANCEL && request.quantity() > 0) {
+            } else if (isPartialCancel(request)) {
                 // Otherwise, repeating a partial cancel would undo a later replace that has already taken effect.
-                encoder.request().orderId(nextOrderIds[index]);
+                encoder.request().orderId(requests.get(request.requestId()).getNextReplaceId());
             }
         }
         firstUnsentRequestId = getNextRequestId();
@@ -201,15 +213,32 @@ final class RetryQueue {
         return true;
     }
 
-    /** Returns, for each request, the first new order ID among the requests after it, or 0. */
-    private long[] findNextOrderIds(List<StoredRequest> unanswered) {
-        long[] nextOrderIds = new long[unanswered.size()];
-        for (int index = unanswered.size() - 1; index > 0; index--) {
+    private static boolean isPartialCancel(RequestDecoder request) {
+        return request.action() == Action.CANCEL && request.quantity() > 0;
+    }
+
+    /**
+     * Stores with each partial cancel the first later replace of its order that was sent and not answered. A copy of
+     * that replace may get UNAVAILABLE, and leave this queue, before the partial cancel is resent for the last time.
+     */
+    private void recordNextReplaceIds(List<StoredRequest> unanswered) {
+        Map<Target, NavigableSet<Long>> replaceIdsByTarget = new HashMap<>();
+        for (int index = unanswered.size() - 1; index >= 0; index--) {
             RequestDecoder request = unanswered.get(index).getRequest();
-            boolean hasNewOrderId =
-                    request.action() != Action.CANCEL && !repeatRequestIds.contains(request.requestId());
-            nextOrderIds[index - 1] = hasNewOrderId ? request.orderId() : nextOrderIds[index];
+            if (request.action() == Action.REPLACE && request.requestId() < firstUnsentRequestId) {
+                replaceIdsByTarget
+                        .computeIfAbsent(new Target(request), target -> new TreeSet<>())
+                        .add(request.orderId());
+            } else if (isPartialCancel(request)) {
+                StoredRequest stored = requests.get(request.requestId());
+                // A lower ID is the retry of a replace that preceded the cancel.
+                Long replaceId = replaceIdsByTarget
+                        .getOrDefault(new Target(request), Collections.emptyNavigableSet())
+                        .higher(stored.getHighestOrderId());
+                if (stored.getNextReplaceId() == 0 && replaceId != null) {
+                    stored.setNextReplaceId(replaceId);
+                }
+            }
         }
-        return nextOrderIds;
     }
 }

@@ -25,6 +25,8 @@ import com.wakefield.wex.transport.Pacing;
 import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
@@ -45,6 +47,7 @@ final class SessionConnection implements ConnectionHandler {
     private final Timer staleOrderTimer;
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private final Connector connector;
+    private final long clientId;
     private ReplayStart replayStart;
     private int loginNumber;
     private int partitionCount = MarketRules.MAX_PARTITION_COUNT;
@@ -54,6 +57,12 @@ final class SessionConnection implements ConnectionHandler {
     private boolean caughtUp;
     private boolean isAdoptingLoginNumber;
     private boolean closed;
+    private boolean authenticated;
+
+    /** The cause of a gateway's refusal of the password since the last authentication, and the attempts from it on. */
+    private @Nullable String authenticationFailure;
+
+    private int failedAttemptCount;
 
     SessionConnection(EventLoop loop, SessionOptions options, SessionListener listener, RetryQueue retryQueue) {
         this.options = options;
@@ -61,12 +70,13 @@ final class SessionConnection implements ConnectionHandler {
         this.retryQueue = retryQueue;
         this.loop = loop;
         this.staleOrderTimer = loop.createTimer(this::withdrawStaleOrders);
+        this.clientId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.replayStart = options.replayStart();
         for (StreamPosition position : options.resumePositions()) {
-            if (position.appliesTo(options.tradingDay())) {
+            if (position.session() != StreamPosition.OTHER_SESSIONS && position.appliesTo(options.tradingDay())) {
                 positions.set(position.session(), position.partition(), position.lastReportSequence());
             } else {
-                // The application has processed none of this day's reports.
+                // The application has processed none of this day's reports in the streams that it has no position of.
                 replayStart = ReplayStart.START_OF_DAY;
             }
         }
@@ -90,7 +100,14 @@ final class SessionConnection implements ConnectionHandler {
     }
 
     List<StreamPosition> getStreamPositions() {
-        return positions.toList(options.tradingDay());
+        List<StreamPosition> result = positions.toList(options.tradingDay());
+        // A drop copy never has all of its streams, because its member can get another session.
+        boolean hasAllStreams =
+                IntStream.range(0, partitionCount).allMatch(partition -> positions.get(session, partition) >= 0);
+        if (replayStart != options.replayStart() && !hasAllStreams) {
+            result.add(new StreamPosition(StreamPosition.OTHER_SESSIONS, 0, 0, options.tradingDay()));
+        }
+        return result;
     }
 
     /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
@@ -111,6 +128,9 @@ final class SessionConnection implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection connection) {
+        authenticated = true;
+        authenticationFailure = null;
+        failedAttemptCount = 0;
         caughtUp = false;
         replayProgress.reset();
         positions.appendResumeMessages(connection);
@@ -119,6 +139,7 @@ final class SessionConnection implements ConnectionHandler {
                 .tradingDay(options.tradingDay())
                 .loginNumber(++loginNumber)
                 .replayStart(replayStart)
+                .clientId(clientId)
                 .cancelOnDisconnectMs(options.cancelOnDisconnectMs());
     }
 
@@ -145,12 +166,20 @@ final class SessionConnection implements ConnectionHandler {
             return;
         }
         String cause = "gateway " + connector.getEndpoint() + ": " + message;
-        if (reason == DisconnectReason.AUTHENTICATION_FAILED || reason == DisconnectReason.UNSUPPORTED_VERSION) {
+        if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
+            authenticationFailure = cause;
+        }
+        // A revocation is final. A refusal may come from the only gateway that has not got the new password yet.
+        if (authenticationFailure != null
+                && (authenticated || ++failedAttemptCount >= options.gateways().size())) {
+            terminate(authenticationFailure);
+        } else if (reason == DisconnectReason.UNSUPPORTED_VERSION) {
             terminate(cause);
         } else if (!isAdoptingLoginNumber) {
             listener.onDisconnect(cause);
         }
         isAdoptingLoginNumber = false;
+        authenticated = false;
     }
 
     private void onReport(ReportDecoder report) {

@@ -12,7 +12,8 @@ final class StoredRequest {
     private static final int UNANSWERED_FLAG_OFFSET = RequestDecoder.ENCODED_LENGTH;
     private static final int CREATION_TIME_OFFSET = BitUtil.align(UNANSWERED_FLAG_OFFSET + 1, Long.BYTES);
     private static final int HIGHEST_ORDER_ID_OFFSET = CREATION_TIME_OFFSET + Long.BYTES;
-    static final int LENGTH = HIGHEST_ORDER_ID_OFFSET + Long.BYTES;
+    private static final int NEXT_REPLACE_ID_OFFSET = HIGHEST_ORDER_ID_OFFSET + Long.BYTES;
+    static final int LENGTH = NEXT_REPLACE_ID_OFFSET + Long.BYTES;
 
     private final RequestEncoder encoder = new RequestEncoder();
     private final RequestDecoder decoder = new RequestDecoder();
@@ -28,6 +29,7 @@ final class StoredRequest {
         encoder.buffer().putByte(encoder.offset() + UNANSWERED_FLAG_OFFSET, (byte) 1);
         encoder.buffer().putLong(encoder.offset() + CREATION_TIME_OFFSET, creationNs);
         encoder.buffer().putLong(encoder.offset() + HIGHEST_ORDER_ID_OFFSET, highestOrderId);
+        setNextReplaceId(0);
         return this;
     }
 
@@ -43,6 +45,15 @@ final class StoredRequest {
     /** Returns the highest order ID that the application had used up to this request. */
     long getHighestOrderId() {
         return encoder.buffer().getLong(encoder.offset() + HIGHEST_ORDER_ID_OFFSET);
+    }
+
+    /** Of a partial cancel, returns the ID of the first later replace of its order that may have taken effect, or 0. */
+    long getNextReplaceId() {
+        return encoder.buffer().getLong(encoder.offset() + NEXT_REPLACE_ID_OFFSET);
+    }
+
+    void setNextReplaceId(long orderId) {
+        encoder.buffer().putLong(encoder.offset() + NEXT_REPLACE_ID_OFFSET, orderId);
     }
 
     boolean isUnanswered() {

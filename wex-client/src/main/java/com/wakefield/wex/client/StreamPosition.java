@@ -10,6 +10,9 @@ public record StreamPosition(int session, int partition, long lastReportSequence
     /** A position with this day is taken to be of the day of the login. */
     public static final int UNKNOWN_DAY = 0;
 
+    /** A position with this session says that the streams without a position of their own start with the day. */
+    public static final int OTHER_SESSIONS = 0;
+
     /** Creates a position without its day. If it is not of the day of the login, reports are skipped. */
     public StreamPosition(int session, int partition, long lastReportSequence) {
         this(session, partition, lastReportSequence, UNKNOWN_DAY);

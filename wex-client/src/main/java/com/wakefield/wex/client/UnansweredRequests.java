@@ -1,5 +1,7 @@
 package com.wakefield.wex.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.SlotQueue;
 import java.util.ArrayList;
@@ -35,6 +37,13 @@ final class UnansweredRequests {
         slots.addSlot();
         queuedCount++;
         return getSlot(requestId).initialize(request, requestId, nowNs, highestOrderId);
+    }
+
+    /** Returns a view of the unanswered request {@code requestId}, through which it can be changed. */
+    StoredRequest get(long requestId) {
+        return requestId < slots.getHeadSequence()
+                ? requireNonNull(evictedRequests.get(requestId))
+                : getSlot(requestId);
     }
 
     /** Removes request {@code requestId} if it is present. */

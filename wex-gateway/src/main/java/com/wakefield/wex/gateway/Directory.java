@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Directory {
     private final Map<String, List<Account>> tradingAccountsByMember = new HashMap<>();
 
     private List<Listing> listings = List.of();
+    private Map<Integer, String> removedSessions = Map.of();
 
     Directory(ClusterConfig config) {
         tradingDay = config.tradingDay();
@@ -41,6 +43,7 @@ final class Directory {
             }
         }
         listings = config.listings();
+        removedSessions = config.removedSessions();
         accountsByUsername.clear();
         tradingAccountsByMember.clear();
         config.getMemberRules().forEach((member, rules) -> getPolicy(member).setRules(rules));
@@ -92,16 +95,18 @@ final class Directory {
         return policiesByMember.computeIfAbsent(member, unused -> new MemberPolicy());
     }
 
-    /** Returns the sessions whose reports {@code account} receives. */
+    /** Returns the sessions whose reports {@code account} receives. Those of a removed account remain its member's. */
     List<Integer> getReadableSessions(Account account) {
         if (account.protocol().isTrading()) {
             return List.of(account.session());
         }
         // A FIX gateway copies the reports of the member's FIX sessions to a FIX drop copy itself.
-        return tradingAccountsByMember.getOrDefault(account.member(), List.of()).stream()
+        Stream<Integer> currentSessions = tradingAccountsByMember.getOrDefault(account.member(), List.of()).stream()
                 .filter(source ->
                         !(source.protocol().isFix() && account.protocol().isFix()))
-                .map(Account::session)
-                .toList();
+                .map(Account::session);
+        Stream<Integer> formerSessions = removedSessions.keySet().stream()
+                .filter(session -> account.member().equals(removedSessions.get(session)));
+        return Stream.concat(currentSessions, formerSessions).sorted().toList();
     }
 }

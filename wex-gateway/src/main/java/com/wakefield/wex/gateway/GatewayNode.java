@@ -49,7 +49,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final MemberConnections connections;
     private final LoginLimiter loginLimiter;
     private final RequestMeter requestMeter;
-    private final IsolationDetector isolationDetector;
+    private final GatewayPeers peers;
     private final Network.Listener listener;
     private final ClientDrain drain;
 
@@ -71,7 +71,8 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         this.requestMeter = new RequestMeter(loop, config.getPartitionCount());
-        this.isolationDetector = new IsolationDetector(loop, config, node, partitions, connections);
+        this.peers = new GatewayPeers(loop, config, node, partitions);
+        new IsolationDetector(loop, partitions, peers, connections.getMover()).start();
         loop.enablePauseDetection(() -> connections.getCount() > 0);
         this.drain = new ClientDrain(loop);
         this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
@@ -114,6 +115,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public void onConfigChange(ClusterConfig config) {
         directory.applyConfig(config);
+        peers.applyConfig(config);
         connections.onDirectoryChange();
     }
 
@@ -131,7 +133,12 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public @Nullable String findPassword(String username) {
         String password = directory.findPassword(username);
-        return password == null ? isolationDetector.findPassword(username) : password;
+        return password == null ? peers.findPassword(username) : password;
+    }
+
+    @Override
+    public boolean hasCurrentPasswords() {
+        return !IsolationDetector.isIsolated(partitions);
     }
 
     @Override
@@ -148,7 +155,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     public ConnectionHandler accept(Connection connection, String username) {
         Account account = directory.findAccount(username);
         if (account == null) {
-            return isolationDetector.getPeerHandler();
+            return peers.createQueryHandler();
         }
         return new MemberConnection(
                 loop, directory, partitions, connections, loginLimiter, requestMeter, connection, account);

@@ -88,9 +88,9 @@ final class InputWindow {
 
     /**
      * Sends the input at {@code offset}, which has waited since {@code arrivalNs} and costs as much as {@code cost}
-     * orders.
+     * orders. Returns its sequence number.
      */
-    void send(ReplicaLink primary, int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
+    long send(ReplicaLink primary, int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
         delayController.onSend(inputs.getTailSequence(), loop.getNowNs());
         int slotOffset = inputs.addSlot();
         MutableDirectBuffer buffer = inputs.getBuffer();
@@ -110,6 +110,7 @@ final class InputWindow {
         if (primary.getConnection().getPendingBytes() >= MAX_UNFLUSHED_BYTES) {
             flush(primary.getConnection());
         }
+        return inputs.getTailSequence() - 1;
     }
 
     void resendAll(ReplicaLink primary) {

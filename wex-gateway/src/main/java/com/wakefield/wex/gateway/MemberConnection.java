@@ -73,6 +73,10 @@ final class MemberConnection implements ConnectionHandler {
         return account;
     }
 
+    MemberMover getMover() {
+        return connections.getMover();
+    }
+
     List<Integer> getReadableSessions() {
         return readableSessions;
     }
@@ -140,7 +144,7 @@ final class MemberConnection implements ConnectionHandler {
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
             throw frame.createUnexpectedTypeException();
         } else if (!resumePositions.add(frame.decode(new ResumeStreamDecoder()))) {
-            reject(LoginRejectReason.INVALID_RESUME_POSITION, 0);
+            rejectByConfig(LoginRejectReason.INVALID_RESUME_POSITION);
         }
     }
 
@@ -165,10 +169,22 @@ final class MemberConnection implements ConnectionHandler {
             throw new ProtocolException("login has undefined replayStart " + request.replayStartRaw());
         }
         if (request.tradingDay() != directory.getTradingDay()) {
-            reject(LoginRejectReason.WRONG_TRADING_DAY, 0);
+            rejectByConfig(LoginRejectReason.WRONG_TRADING_DAY);
         } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
             login = new MemberLogin(
                     loop, directory, partitions, this, requestMeter.createLoginMeter(), request, gracePeriodMs);
+        }
+    }
+
+    /** A rejection is final, so it must not rest on a configuration that may be out of date. */
+    private void rejectByConfig(LoginRejectReason reason) {
+        if (IsolationDetector.isIsolated(partitions)) {
+            connection.disconnect(
+                    DisconnectReason.CLOSED,
+                    reason + " on trading day " + directory.getTradingDay()
+                            + ", but this gateway is cut off and may have missed a change");
+        } else {
+            reject(reason, 0);
         }
     }
 

@@ -23,14 +23,20 @@ final class MemberConnections {
     private static final long TRIM_INTERVAL_NS = SECONDS.toNanos(30);
 
     private final long maxTotalBufferedBytes;
+    private final MemberMover mover;
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
 
     MemberConnections(EventLoop loop, long maxTotalBufferedBytes) {
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
+        this.mover = new MemberMover(loop);
         loop.createTimer(this::enforceMemoryLimit).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
         loop.createTimer(() -> connections.forEach(MemberConnection::trimBuffers))
                 .scheduleRepeating(TRIM_INTERVAL_NS);
+    }
+
+    MemberMover getMover() {
+        return mover;
     }
 
     int getCount() {
@@ -58,10 +64,6 @@ final class MemberConnections {
 
     void onDirectoryChange() {
         connections.forEach(MemberConnection::onDirectoryChange);
-    }
-
-    void disconnectAll(String cause) {
-        connections.forEach(member -> member.getConnection().disconnect(DisconnectReason.CLOSED, cause));
     }
 
     void disconnectAll(ClientDrain drain) {

@@ -4,51 +4,57 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
-import com.wakefield.wex.protocol.CancelOnDisconnect;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
-import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
-import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
-import org.agrona.concurrent.UnsafeBuffer;
+import java.util.function.IntPredicate;
+import org.agrona.DirectBuffer;
 
 /**
- * One login of a session, from its Login message until its connection closes. The login is journaled in every
- * partition, where it fences the session's older connections. It is accepted once the partitions that are up have
- * confirmed it.
+ * One login of a session, from its Login message until its connection closes. Once its resume positions have proved
+ * valid, the login is journaled in every partition, where it fences the session's older connections and sets its grace
+ * period. It is accepted once the partitions that are up have confirmed it.
  */
 final class MemberLogin {
-    private static final long ACCEPT_POLL_INTERVAL_NS = MILLISECONDS.toNanos(20);
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
-    /** A partition that seems to be up but has not confirmed by now does not delay trading on the others any longer. */
-    private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+    /**
+     * A primary that responds but has not answered by now does not delay trading on the other partitions any longer.
+     */
+    private static final long PHASE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+
+    private enum Phase {
+        CHECKING_POSITIONS,
+        AWAITING_CONFIRMATIONS,
+        ACCEPTED
+    }
 
     private final EventLoop loop;
     private final MemberConnection member;
-    private final Account account;
+    private final boolean isTrading;
     private final List<PartitionClient> partitions;
-    private final int loginNumber;
-    private final long loginToken;
-    private final boolean startsAtLogin;
+    private final LoginId id;
+    private final int gracePeriodMs;
+    private final long startNs;
     private final LoginMeter meter;
+    private final LoginStreams streams;
     private final MemberOutput output;
     private final SessionRoute[] routes;
-    private final RequestRouter requestRouter;
-    private final List<RoutedStream> streams = new ArrayList<>();
-    private final Timer acceptTimer;
-    private final long acceptDeadlineNs;
+    private final ResumeCheck[] resumeChecks;
 
-    private record RoutedStream(ReportRouter router, ReportStream stream) {}
+    /** By partition, the applied position of the status that confirmed this login. */
+    private final long[] loginPositions;
+
+    private final RequestRouter requestRouter;
+    private final Timer pollTimer;
+    private Phase phase = Phase.CHECKING_POSITIONS;
+    private long phaseDeadlineNs;
 
     MemberLogin(
             EventLoop loop,
@@ -58,40 +64,46 @@ final class MemberLogin {
             LoginMeter meter,
             LoginDecoder login,
             int gracePeriodMs) {
+        Account account = member.getAccount();
         this.loop = loop;
         this.member = member;
         this.meter = meter;
-        this.account = member.getAccount();
+        this.isTrading = account.protocol().isTrading();
         this.partitions = partitions;
-        this.loginNumber = login.loginNumber();
-        this.loginToken = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-        this.startsAtLogin = login.replayStart() == ReplayStart.LOGIN;
-        this.output = new MemberOutput(loop, member.getConnection(), account.session(), meter, this::resumeStreams);
+        this.id = new LoginId(
+                account.session(), login.loginNumber(), loop.getRandom().nextLong(1, Long.MAX_VALUE), login.clientId());
+        this.gracePeriodMs = gracePeriodMs;
+        this.startNs = loop.getNowNs();
+        this.streams = new LoginStreams(member, login.replayStart());
+        this.output = new MemberOutput(loop, member.getConnection(), id.session(), meter, streams::resumeStreams);
         this.routes = new SessionRoute[partitions.size()];
-        this.requestRouter = new RequestRouter(loop, directory, account, loginNumber, output, routes);
-        this.acceptDeadlineNs = loop.getNowNs() + CONFIRMATION_TIMEOUT_NS;
-        this.acceptTimer = loop.createTimer(this::acceptIfConfirmed);
-        acceptTimer.scheduleRepeating(ACCEPT_POLL_INTERVAL_NS);
+        this.resumeChecks = new ResumeCheck[partitions.size()];
+        this.loginPositions = new long[partitions.size()];
+        this.requestRouter = new RequestRouter(loop, directory, account, id.number(), output, routes);
+        this.phaseDeadlineNs = startNs + PHASE_TIMEOUT_NS;
+        this.pollTimer = loop.createTimer(this::poll);
+        pollTimer.scheduleRepeating(POLL_INTERVAL_NS);
+        partitions.forEach(this::addPartition);
+        member.getMover().addLogin(this);
+        advancePhase();
+    }
 
-        LoginInputEncoder encoder = new LoginInputEncoder();
-        UnsafeBuffer loginInput = Frame.allocate(encoder);
-        encoder.session(account.session())
-                .loginNumber(loginNumber)
-                .loginToken(loginToken)
-                .cancelOnDisconnectMs(gracePeriodMs);
-        for (PartitionClient partition : partitions) {
-            if (gracePeriodMs != CancelOnDisconnect.OFF) {
-                partition.setLoginConnected(loginToken, true);
-            }
-            routes[partition.getIndex()] = new SessionRoute(loop, partition, output, account.session(), loginInput);
-            addStream(partition, account.session(), (stream, status) -> onOwnStatus(partition, stream, status));
-        }
+    LoginId getId() {
+        return id;
+    }
+
+    long getStartNs() {
+        return startNs;
     }
 
     /** Handles a request, which may have waited in the member's socket since {@code arrivalNs}. */
     void onRequest(OrderRequestDecoder message, long arrivalNs) {
         meter.onRequest(message.request().requestId(), arrivalNs);
         requestRouter.route(message, arrivalNs);
+    }
+
+    boolean hasUnansweredCancel(int partition) {
+        return routes[partition].hasUnansweredCancel();
     }
 
     long getHeldBytes() {
@@ -108,90 +120,131 @@ final class MemberLogin {
         }
     }
 
+    void disconnect(String cause) {
+        output.disconnect(cause);
+    }
+
     void close() {
-        acceptTimer.cancel();
+        pollTimer.cancel();
+        member.getMover().removeLogin(this);
         Arrays.stream(routes).forEach(SessionRoute::close);
-        partitions.forEach(partition -> partition.setLoginConnected(loginToken, false));
-        streams.forEach(routed -> routed.router().removeStream(routed.stream()));
-        streams.clear();
+        for (PartitionClient partition : partitions) {
+            partition.getLogins().setConnected(id, false);
+            if (phase != Phase.ACCEPTED) {
+                partition.getLogins().withdrawInput(id);
+            }
+        }
+        streams.close();
     }
 
-    private void addStream(
-            PartitionClient partition, int session, BiConsumer<ReportStream, SessionStatusDecoder> statusHandler) {
-        ReportStream stream = new ReportStream(output, session, statusHandler);
-        streams.add(new RoutedStream(partition.getReportRouter(), stream));
-        partition.getReportRouter().addStream(stream);
-    }
-
-    private void resumeStreams() {
-        streams.forEach(routed -> routed.router().resumeStream(routed.stream()));
+    private void addPartition(PartitionClient partition) {
+        int index = partition.getIndex();
+        partition.getLogins().setConnected(id, isTrading);
+        routes[index] = new SessionRoute(loop, partition, output, id.session());
+        if (!isTrading) {
+            for (int session : member.getReadableSessions()) {
+                streams.addStream(
+                        partition, output, session, (stream, status) -> onCopiedStatus(index, stream, status));
+            }
+        }
+        ReportStream ownStream = streams.addStream(
+                partition, output, id.session(), (stream, status) -> onOwnStatus(index, stream, status));
+        resumeChecks[index] = new ResumeCheck(
+                partition, ownStream, member.getResumePositions().getLastSequence(id.session(), index, 0));
     }
 
     // A status with a lower login number comes from a replica that has not applied this login yet.
-    private void onOwnStatus(PartitionClient partition, ReportStream stream, SessionStatusDecoder status) {
-        SessionRoute route = routes[partition.getIndex()];
-        if (status.loginToken() != loginToken && status.loginNumber() >= loginNumber) {
+    private void onOwnStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
+        boolean isConfirmed = routes[partition].isConfirmed();
+        if (status.loginToken() != id.token() && status.loginNumber() >= id.number()) {
             member.reject(
-                    route.isConfirmed() ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
+                    isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
-        } else if (status.loginToken() == loginToken && !route.isConfirmed()) {
-            if (!account.protocol().isTrading()) {
-                addDropCopyStreams(partition, status.appliedPosition());
-            } else {
-                meter.onLoginConfirmed(partition.getIndex(), status.lastReportSequence());
-                openStream(partition, stream, status);
-            }
-            requestRouter.resolveCancels(partition.getIndex());
-            route.confirm(status.highestOrderId());
-            acceptIfConfirmed();
+        } else if (!resumeChecks[partition].checkStatus(status)) {
+            member.reject(LoginRejectReason.INVALID_RESUME_POSITION, status.loginNumber());
+        } else if (status.loginToken() == id.token() && !isConfirmed) {
+            confirmPartition(partition, stream, status);
         }
+        advancePhase();
     }
 
-    /** A resume position can be judged only by a replica that has applied all that preceded {@code loginPosition}. */
-    private void addDropCopyStreams(PartitionClient partition, long loginPosition) {
-        for (int session : member.getReadableSessions()) {
-            addStream(partition, session, (stream, status) -> {
-                if (!stream.isOpen() && status.appliedPosition() >= loginPosition) {
-                    openStream(partition, stream, status);
-                } else if (!stream.isOpen()) {
-                    stream.requestNewerStatus();
-                }
-            });
+    private void confirmPartition(int partition, ReportStream stream, SessionStatusDecoder status) {
+        loginPositions[partition] = status.appliedPosition();
+        if (isTrading) {
+            meter.onLoginConfirmed(partition, status.lastReportSequence());
+            openStream(partition, stream, status);
+        } else {
+            streams.requestStatuses(partitions.get(partition));
         }
+        requestRouter.resolveCancels(partition);
+        routes[partition].confirm(status);
     }
 
-    private void openStream(PartitionClient partition, ReportStream stream, SessionStatusDecoder status) {
-        long lastSeenSequence = member.getResumePositions()
-                .getLastSequence(
-                        stream.getSession(), partition.getIndex(), startsAtLogin ? status.lastReportSequence() : 0);
-        if (lastSeenSequence > status.lastReportSequence()) {
-            member.reject(LoginRejectReason.INVALID_RESUME_POSITION, loginNumber);
+    /** A drop copy's resume position can be judged only by a replica that has applied all that preceded its login. */
+    private void onCopiedStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
+        if (stream.isOpen() || !routes[partition].isConfirmed()) {
             return;
         }
-        long lastReportSequence = status.lastReportSequence();
-        long highestOrderId = status.highestOrderId();
-        stream.open(
-                lastSeenSequence + 1,
-                nextSequence -> member.getConnection()
-                        .append(new StreamOpenedEncoder())
-                        .session(stream.getSession())
-                        .partition(partition.getIndex())
-                        .lastReportSequence(lastReportSequence)
-                        .nextReportSequence(nextSequence)
-                        .highestOrderId(highestOrderId));
+        if (status.appliedPosition() >= loginPositions[partition]) {
+            openStream(partition, stream, status);
+        } else {
+            stream.requestNewerStatus();
+        }
     }
 
-    private void acceptIfConfirmed() {
-        boolean confirmed = partitions.stream()
-                .allMatch(partition -> routes[partition.getIndex()].isConfirmed() || !partition.hasPrimary());
-        if (acceptTimer.isScheduled() && (confirmed || loop.getNowNs() >= acceptDeadlineNs)) {
-            acceptTimer.cancel();
-            member.getConnection()
-                    .append(new LoginAcceptedEncoder())
-                    .session(account.session())
-                    .partitionCount(partitions.size())
-                    .streamCount(
-                            partitions.size() * member.getReadableSessions().size());
+    private void openStream(int partition, ReportStream stream, SessionStatusDecoder status) {
+        if (!streams.tryOpenStream(partition, stream, status)) {
+            member.reject(LoginRejectReason.INVALID_RESUME_POSITION, id.number());
         }
+    }
+
+    private void poll() {
+        if (phase == Phase.CHECKING_POSITIONS) {
+            Arrays.stream(resumeChecks).forEach(ResumeCheck::poll);
+        }
+        advancePhase();
+    }
+
+    private void advancePhase() {
+        if (!member.getConnection().isOpen()) {
+            return;
+        }
+        if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(index -> resumeChecks[index].isValid())) {
+            phase = Phase.AWAITING_CONFIRMATIONS;
+            phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
+            DirectBuffer input = id.encodeInput(gracePeriodMs);
+            partitions.forEach(partition -> partition.getLogins().submitInput(id, input));
+        }
+        if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
+            acceptLogin();
+        }
+    }
+
+    private boolean isPhaseComplete(IntPredicate hasAnswered) {
+        return partitions.stream()
+                .allMatch(partition -> hasAnswered.test(partition.getIndex()) || mayProceedWithout(partition));
+    }
+
+    private boolean mayProceedWithout(PartitionClient partition) {
+        return switch (partition.getReachability()) {
+            case REACHED -> loop.getNowNs() >= phaseDeadlineNs && partition.getReachedDurationNs() >= PHASE_TIMEOUT_NS;
+            case UNKNOWN -> false;
+            case DOWN, PRESUMED_DOWN -> !partition.hasPrimary() || loop.getNowNs() - startNs >= PHASE_TIMEOUT_NS;
+            case CUT_OFF ->
+                member.getMover().hasReturned(this)
+                        && partitions.stream().anyMatch(PartitionClient::hasResponsivePrimary);
+        };
+    }
+
+    private void acceptLogin() {
+        phase = Phase.ACCEPTED;
+        pollTimer.cancel();
+        streams.onLoginAccepted();
+        partitions.forEach(partition -> partition.getLogins().onAccepted(id));
+        member.getConnection()
+                .append(new LoginAcceptedEncoder())
+                .session(id.session())
+                .partitionCount(partitions.size())
+                .streamCount(partitions.size() * member.getReadableSessions().size());
     }
 }

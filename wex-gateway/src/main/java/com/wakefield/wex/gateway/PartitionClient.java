@@ -1,24 +1,21 @@
 package com.wakefield.wex.gateway;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
-import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.QueueDelayController;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +26,15 @@ import org.slf4j.LoggerFactory;
 final class PartitionClient implements ReplicaLink.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionClient.class);
 
+    /** A busy host can make all replicas late for a moment. */
+    private static final long MIN_SILENCE_NS = MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     private final int index;
     private final Directory directory;
-    private final ReportRouter reportRouter = new ReportRouter();
+    private final ReportRouter reportRouter;
     private final QueueDelayController delayController = new QueueDelayController();
-    private final Set<Long> connectedLoginTokens = new LinkedHashSet<>();
+    private final PartitionLogins logins = new PartitionLogins(this);
     private final LongHashSet symbols = new LongHashSet();
     private final InputScheduler scheduler;
     private final ReplicaLinks links;
@@ -50,6 +50,8 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     private long seenEpoch;
     private long seenPosition;
+    private Reachability reachability = Reachability.UNKNOWN;
+    private long responsivenessChangeNs;
 
     PartitionClient(
             EventLoop loop,
@@ -61,6 +63,8 @@ final class PartitionClient implements ReplicaLink.Listener {
         this.loop = loop;
         this.index = index;
         this.directory = directory;
+        this.reportRouter = new ReportRouter(loop);
+        this.responsivenessChangeNs = loop.getNowNs();
         this.window = new InputWindow(loop, delayController);
         this.linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.scheduler = new InputScheduler(loop, delayController, () -> isPrimaryAccepting() && window.hasCredit());
@@ -103,6 +107,15 @@ final class PartitionClient implements ReplicaLink.Listener {
         return new SeenEntry(seenEpoch, seenPosition);
     }
 
+    PartitionLogins getLogins() {
+        return logins;
+    }
+
+    @Nullable
+    ReplicaLink getPrimary() {
+        return primary;
+    }
+
     boolean hasPrimary() {
         return primary != null;
     }
@@ -111,20 +124,56 @@ final class PartitionClient implements ReplicaLink.Listener {
         return primary != null && primary.isResponsive();
     }
 
+    boolean hasResponsiveReplica() {
+        return links.hasResponsiveLink();
+    }
+
+    Reachability getReachability() {
+        return reachability;
+    }
+
+    /** Applies until a primary responds. */
+    void setReachability(Reachability reachability) {
+        this.reachability = reachability;
+    }
+
+    /** Returns for how long a primary has responded without interruption. */
+    long getReachedDurationNs() {
+        return hasResponsivePrimary() ? loop.getNowNs() - responsivenessChangeNs : 0;
+    }
+
+    /** Returns for how long no primary has responded. */
+    long getOutageDurationNs() {
+        return hasResponsivePrimary() ? 0 : loop.getNowNs() - responsivenessChangeNs;
+    }
+
+    /**
+     * Returns whether the partition may be serving later logins, through other gateways, of which this one cannot hear.
+     */
+    boolean mayServeOnlyOtherGateways() {
+        return getOutageDurationNs() >= MIN_SILENCE_NS && reachability != Reachability.DOWN && !hasResponsiveReplica();
+    }
+
+    /** Returns whether the input to which {@link #forward} gave {@code linkSequence} has been matched. */
+    boolean isAcknowledged(long linkSequence) {
+        return linkSequence < window.getFirstSequence();
+    }
+
     boolean hasCredit(int session, int pendingCount) {
         return isPrimaryAccepting() && window.hasCredit(session, pendingCount);
     }
 
-    /** Sends an input to the primary; see {@link InputWindow#send}. Requires {@link #hasCredit}. */
-    void forward(int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
-        window.send(requireNonNull(primary), session, input, offset, cost, arrivalNs);
+    /**
+     * Sends an input to the primary, and returns its link sequence; see {@link InputWindow#send}. Requires
+     * {@link #hasCredit}.
+     */
+    long forward(int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
+        return window.send(requireNonNull(primary), session, input, offset, cost, arrivalNs);
     }
 
-    /** Tells this and every later primary whether a login with cancel on disconnect is connected. */
-    void setLoginConnected(long loginToken, boolean connected) {
-        if (connected ? connectedLoginTokens.add(loginToken) : connectedLoginTokens.remove(loginToken)) {
-            sendLoginPresence(loginToken, connected);
-        }
+    /** Like {@link #forward}, but requires only a primary. {@link LoginLimiter} bounds the rate of these inputs. */
+    long forwardLogin(int session, DirectBuffer input) {
+        return forward(session, input, 0, 1, loop.getNowNs());
     }
 
     @Override
@@ -188,7 +237,16 @@ final class PartitionClient implements ReplicaLink.Listener {
         if (primary != null && (primary != previousPrimary || epoch != previousEpoch)) {
             openPrimaryLink(primary);
         }
+        updateReachability();
+        logins.forwardInputs();
         scheduler.forwardPendingInputs();
+    }
+
+    private void updateReachability() {
+        if (hasResponsivePrimary() != (reachability == Reachability.REACHED)) {
+            reachability = hasResponsivePrimary() ? Reachability.REACHED : Reachability.UNKNOWN;
+            responsivenessChangeNs = loop.getNowNs();
+        }
     }
 
     private boolean isPrimaryAccepting() {
@@ -202,20 +260,11 @@ final class PartitionClient implements ReplicaLink.Listener {
                 .epoch(epoch)
                 .openNumber(++openNumber)
                 .firstHop((short) (route.size() == 1 ? 0 : 1 + route.get(0))));
-        connectedLoginTokens.forEach(loginToken -> sendLoginPresence(loginToken, true));
+        logins.onPrimaryLinkOpen();
         window.resendAll(link);
         scheduler.forwardPendingInputs();
         link.getConnection().flush();
         LOG.info("the primary of partition {} is {} in epoch {}", index, link, epoch);
-    }
-
-    private void sendLoginPresence(long loginToken, boolean connected) {
-        if (primary != null) {
-            primary.getConnection()
-                    .append(new LoginPresenceEncoder())
-                    .loginToken(loginToken)
-                    .connected(Booleans.encode(connected));
-        }
     }
 
     /** A recovered journal may lack acknowledged inputs and logins, so this gateway starts over like a new process. */

@@ -64,6 +64,7 @@ final class ReplicaLink implements ConnectionHandler {
     private final SessionStatusDecoder sessionStatusDecoder = new SessionStatusDecoder();
     private final LinkProbeReplyDecoder probeReplyDecoder = new LinkProbeReplyDecoder();
     private LinkProber prober;
+    private LagDetector lagDetector = new LagDetector();
     private ReplicaRole role = ReplicaRole.RECOVERING;
     private long epoch;
     private long acknowledgedSequence;
@@ -114,6 +115,10 @@ final class ReplicaLink implements ConnectionHandler {
 
     LinkProber getProber() {
         return prober;
+    }
+
+    LagDetector getLagDetector() {
+        return lagDetector;
     }
 
     boolean isResponsive() {
@@ -167,6 +172,7 @@ final class ReplicaLink implements ConnectionHandler {
         }
         listener.onOpen(connection.append(new OpenLinkEncoder()));
         stalled = false;
+        lagDetector = new LagDetector();
         prober = new LinkProber(loop, connection, listener::onLinkChange);
         prober.start();
     }
@@ -182,10 +188,12 @@ final class ReplicaLink implements ConnectionHandler {
                     progressNs = loop.getNowNs() - MICROSECONDS.toNanos(ackDecoder.delayUs());
                 }
                 creditPerMs = ackDecoder.creditPerMs();
+                lagDetector.setAppliedPosition(ackDecoder.appliedPosition());
                 listener.onAck(this, ackDecoder);
             }
             case LinkProbeReplyDecoder.TEMPLATE_ID -> {
                 frame.decode(probeReplyDecoder);
+                lagDetector.setAppliedPosition(probeReplyDecoder.appliedPosition());
                 prober.onReply(probeReplyDecoder.timeNs(), probeReplyDecoder.maxQueuedNs(), connection.getArrivalNs());
             }
             case SessionStatusDecoder.TEMPLATE_ID ->

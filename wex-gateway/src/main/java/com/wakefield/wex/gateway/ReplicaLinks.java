@@ -73,6 +73,15 @@ final class ReplicaLinks {
         return found;
     }
 
+    boolean hasResponsiveLink() {
+        for (int index = 0; index < links.size(); index++) {
+            if (links.get(index).isResponsive()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void requestProbes() {
         links.forEach(link -> link.getProber().requestProbe());
     }

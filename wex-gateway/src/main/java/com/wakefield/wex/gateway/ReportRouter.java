@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
@@ -7,6 +9,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
+import com.wakefield.wex.transport.EventLoop;
 import java.util.List;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -14,21 +17,53 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * Passes one partition's reports to the member connections that read them. Live and replayed reports, from any number
  * of replicas, take the same path: a stream accepts only its next report, and a stream that is behind causes a replay.
+ *
+ * <p>A replica can be current and yet unable to read its old reports. So a session whose replay does not advance is
+ * subscribed at all replicas until that replay ends.
  */
 final class ReportRouter {
+    private static final long PROGRESS_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final int STALLED_CHECK_COUNT = 2;
+
+    /** While other replays advance, this one is probably queued behind them, and more sources would only add load. */
+    private static final int QUEUED_CHECK_COUNT = 20;
+
     private final Int2ObjectHashMap<Subscription> subscriptionsBySession = new Int2ObjectHashMap<>();
     private final SubscribeReportsEncoder subscribeEncoder = new SubscribeReportsEncoder();
     private final UnsubscribeReportsEncoder unsubscribeEncoder = new UnsubscribeReportsEncoder();
     private List<ReplicaLink> sources = List.of();
+    private List<ReplicaLink> candidates = List.of();
 
     private static final class Subscription {
         private final int session;
         private final int[] pendingReplayCounts = new int[NodeCounts.REPLICAS_PER_PARTITION];
         private ReportStream[] streams = {};
+        private boolean usesAllCandidates;
+        private long replaySequence;
+        private int stalledCheckCount;
 
         Subscription(int session) {
             this.session = session;
         }
+
+        /** Returns the first report that a stream is waiting for and can take, or 0. */
+        long findReplaySequence() {
+            long sequence = 0;
+            for (ReportStream stream : streams) {
+                if (stream.needsReplay() && (sequence == 0 || stream.getNextSequence() < sequence)) {
+                    sequence = stream.getNextSequence();
+                }
+            }
+            return sequence;
+        }
+    }
+
+    ReportRouter(EventLoop loop) {
+        loop.createTimer(this::checkReplayProgress).scheduleRepeating(PROGRESS_CHECK_INTERVAL_NS);
+    }
+
+    List<ReplicaLink> getCandidates() {
+        return candidates;
     }
 
     List<ReplicaLink> getSources() {
@@ -39,33 +74,24 @@ final class ReportRouter {
         return !subscriptionsBySession.isEmpty();
     }
 
-    void setSources(List<ReplicaLink> newSources) {
-        if (newSources.equals(sources)) {
-            return;
-        }
-        List<ReplicaLink> removedSources =
-                sources.stream().filter(source -> !newSources.contains(source)).toList();
-        List<ReplicaLink> addedSources =
-                newSources.stream().filter(source -> !sources.contains(source)).toList();
+    /** {@code newCandidates} has one link to each serving replica, and includes {@code newSources}. */
+    void setSources(List<ReplicaLink> newSources, List<ReplicaLink> newCandidates) {
+        List<ReplicaLink> oldSources = sources;
+        List<ReplicaLink> oldCandidates = candidates;
         sources = newSources;
-        // Hedges are frequent on a busy host, so nothing here allocates per session.
-        for (ReplicaLink source : removedSources) {
-            subscriptionsBySession.values().forEach(subscription -> unsubscribe(source, subscription));
-        }
-        for (ReplicaLink source : addedSources) {
-            for (Subscription subscription : subscriptionsBySession.values()) {
-                for (ReportStream stream : subscription.streams) {
-                    subscribe(source, subscription, stream);
-                }
+        candidates = newCandidates;
+        boolean hasNewSources = !newSources.equals(oldSources);
+        for (Subscription subscription : subscriptionsBySession.values()) {
+            if (hasNewSources || subscription.usesAllCandidates) {
+                moveSubscription(subscription, subscription.usesAllCandidates ? oldCandidates : oldSources, oldSources);
             }
         }
-        subscriptionsBySession.values().forEach(this::requestReplaysFromAllSources);
     }
 
     void addStream(ReportStream stream) {
         Subscription subscription = subscriptionsBySession.computeIfAbsent(stream.getSession(), Subscription::new);
         subscription.streams = ArrayUtil.add(subscription.streams, stream);
-        sources.forEach(source -> subscribe(source, subscription, stream));
+        getSources(subscription).forEach(source -> subscribe(source, subscription, stream));
     }
 
     void removeStream(ReportStream stream) {
@@ -73,7 +99,7 @@ final class ReportRouter {
         subscription.streams = ArrayUtil.remove(subscription.streams, stream);
         if (subscription.streams.length == 0) {
             subscriptionsBySession.remove(stream.getSession());
-            sources.forEach(source -> unsubscribe(source, subscription));
+            getSources(subscription).forEach(source -> unsubscribe(source, subscription));
         }
     }
 
@@ -88,6 +114,12 @@ final class ReportRouter {
     /** Restarts the replay of a stream whose member has resumed reading. */
     void resumeStream(ReportStream stream) {
         requestReplaysFromAllSources(subscriptionsBySession.get(stream.getSession()));
+    }
+
+    /** Asks for a status of the stream's session that is newer than the last. */
+    void requestStatus(ReportStream stream) {
+        stream.requestNewerStatus();
+        resumeStream(stream);
     }
 
     void onReport(ReplicaLink source, Frame frame, ReportDecoder report) {
@@ -115,14 +147,62 @@ final class ReportRouter {
         requestReplaysFromAllSources(subscription);
     }
 
+    private List<ReplicaLink> getSources(Subscription subscription) {
+        return subscription.usesAllCandidates ? candidates : sources;
+    }
+
+    /** Hedges are frequent on a busy host, so this does not allocate. */
+    private void moveSubscription(Subscription subscription, List<ReplicaLink> oldLinks, List<ReplicaLink> oldSources) {
+        List<ReplicaLink> newLinks = getSources(subscription);
+        for (int index = 0; index < oldLinks.size(); index++) {
+            if (!newLinks.contains(oldLinks.get(index))) {
+                unsubscribe(oldLinks.get(index), subscription);
+            }
+        }
+        for (int index = 0; index < newLinks.size(); index++) {
+            ReplicaLink link = newLinks.get(index);
+            // A subscription also makes a new source repeat the acknowledgement that was ignored before.
+            if (!oldLinks.contains(link) || (sources.contains(link) && !oldSources.contains(link))) {
+                for (ReportStream stream : subscription.streams) {
+                    subscribe(link, subscription, stream);
+                }
+            }
+        }
+        requestReplaysFromAllSources(subscription);
+    }
+
+    private void checkReplayProgress() {
+        boolean hasSourceProgress = false;
+        for (Subscription subscription : subscriptionsBySession.values()) {
+            long previousSequence = subscription.replaySequence;
+            subscription.replaySequence = subscription.findReplaySequence();
+            boolean isUnchanged = subscription.replaySequence == previousSequence;
+            subscription.stalledCheckCount =
+                    isUnchanged && previousSequence != 0 ? subscription.stalledCheckCount + 1 : 0;
+            hasSourceProgress |= !isUnchanged && previousSequence != 0 && !subscription.usesAllCandidates;
+        }
+        int maxCheckCount = hasSourceProgress ? QUEUED_CHECK_COUNT : STALLED_CHECK_COUNT;
+        for (Subscription subscription : subscriptionsBySession.values()) {
+            if (subscription.usesAllCandidates
+                    ? subscription.replaySequence == 0
+                    : subscription.stalledCheckCount >= maxCheckCount) {
+                List<ReplicaLink> oldLinks = getSources(subscription);
+                subscription.usesAllCandidates = !subscription.usesAllCandidates;
+                moveSubscription(subscription, oldLinks, sources);
+            }
+        }
+    }
+
     private void requestReplaysFromAllSources(Subscription subscription) {
-        for (int index = 0; index < sources.size(); index++) {
-            requestReplays(sources.get(index), subscription);
+        List<ReplicaLink> links = getSources(subscription);
+        for (int index = 0; index < links.size(); index++) {
+            requestReplays(links.get(index), subscription);
         }
     }
 
     private void requestReplays(ReplicaLink source, Subscription subscription) {
-        if (subscription.pendingReplayCounts[source.getIndex()] == 0 && sources.contains(source)) {
+        if (subscription.pendingReplayCounts[source.getIndex()] == 0
+                && getSources(subscription).contains(source)) {
             for (ReportStream stream : subscription.streams) {
                 if (stream.needsReplay()) {
                     subscribe(source, subscription, stream);

@@ -7,13 +7,14 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Chooses the replicas that send one partition's reports to this gateway. When a single backup is the source and falls
  * behind, the selector <i>hedges</i>: it adds a second source for a while, and then keeps the one that is further
  * ahead. Adding rather than switching keeps the live reports flowing, so that overload cannot turn into a storm of
- * replays.
+ * replays. A replica that {@linkplain LagDetector lags} for much longer is a source only if there is no other.
  */
 final class ReportSourceSelector {
     /** How long a source that is behind the primary may be silent, on a network without jitter. */
@@ -23,6 +24,12 @@ final class ReportSourceSelector {
     private static final int MAX_LAG_CHECK_COUNT = 4;
 
     private static final long HEDGE_DURATION_NS = MILLISECONDS.toNanos(100);
+
+    private static final long POSITION_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    private static final Comparator<ReplicaLink> PREFERENCE = Comparator.comparing((ReplicaLink link) ->
+                    !link.isResponsive() || link.getLagDetector().isLagging())
+            .thenComparing(ReplicaLinks.PREFERENCE);
 
     private final EventLoop loop;
     private final HedgeLimiter hedgeLimiter;
@@ -52,6 +59,7 @@ final class ReportSourceSelector {
         this.router = router;
         this.lagTimer = loop.createTimer(this::startHedgeIfBehind);
         this.hedgeTimer = loop.createTimer(this::endHedge);
+        loop.createTimer(this::comparePositions).scheduleRepeating(POSITION_CHECK_INTERVAL_NS);
     }
 
     /** Chooses among the serving replicas of {@code currentEpoch}. */
@@ -61,9 +69,9 @@ final class ReportSourceSelector {
         Collections.rotate(candidates, backupPreference);
         candidates.addAll(
                 policy == ReplyPolicy.PRIMARY ? 0 : candidates.size(), links.findLinks(ReplicaRole.PRIMARY, epoch));
-        candidates.sort(ReplicaLinks.PREFERENCE);
+        candidates.sort(PREFERENCE);
         int sourceCount = policy == ReplyPolicy.BOTH_BACKUPS || hedgeTimer.isScheduled() ? 2 : 1;
-        router.setSources(candidates.stream().limit(sourceCount).toList());
+        router.setSources(candidates.stream().limit(sourceCount).toList(), candidates);
         watchNewestAck();
     }
 
@@ -85,6 +93,23 @@ final class ReportSourceSelector {
             expectedSequence = link.getAcknowledgedSequence();
             expectedSinceNs = link.getProgressNs();
             lagTimer.schedule(expectedSinceNs + getLagCheckIntervalNs() - loop.getNowNs());
+        }
+    }
+
+    private void comparePositions() {
+        long newestPosition = 0;
+        for (ReplicaLink link : router.getCandidates()) {
+            newestPosition = Math.max(newestPosition, link.getLagDetector().getAppliedPosition());
+        }
+        boolean hasChanged = false;
+        for (ReplicaLink link : router.getCandidates()) {
+            hasChanged |= link.getLagDetector().checkLag(newestPosition, loop.getNowNs());
+            if (link.getLagDetector().getAppliedPosition() < newestPosition) {
+                link.getProber().requestProbe();
+            }
+        }
+        if (hasChanged) {
+            select(epoch);
         }
     }
 

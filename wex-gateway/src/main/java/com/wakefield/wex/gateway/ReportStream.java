@@ -55,6 +55,11 @@ final class ReportStream {
         return needsNewerStatus || (nextSequence <= lastKnownSequence && output.hasCapacity());
     }
 
+    /** Returns the next report for the member, which grows while the stream makes progress. */
+    long getNextSequence() {
+        return nextSequence;
+    }
+
     /** Returns the first report to replay, or a number beyond the end if none can be delivered now. */
     long getReplaySequence() {
         return output.hasCapacity() ? nextSequence : NOT_OPEN;

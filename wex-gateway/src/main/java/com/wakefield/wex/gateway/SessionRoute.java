@@ -4,21 +4,21 @@ import com.wakefield.wex.gateway.PendingInputQueue.InputConsumer;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
-import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.function.Predicate;
-import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The path of one login's inputs to one partition. The login itself goes first, and nothing follows it until the
- * partition has confirmed it and returned the session's mark.
+ * The path of one login's inputs to one partition. Nothing is forwarded until the partition has confirmed the login and
+ * returned the session's mark.
  */
 final class SessionRoute {
     /** Past this many pending inputs, which in practice are cancels, TCP backpressure slows the member. */
@@ -34,21 +34,21 @@ final class SessionRoute {
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final InputConsumer forwarder = this::forwardPendingInput;
     private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
-    private @Nullable DirectBuffer unsentLogin;
+    private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
+    private final UnsafeBuffer massCancelInput = Frame.allocate(massCancelEncoder);
     private boolean confirmed;
     private long mark;
+    private int clientFirstLoginNumber;
+    private long lastCancelSequence;
     private boolean waiting;
     private boolean full;
     private boolean closed;
 
-    SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, int session, DirectBuffer loginInput) {
+    SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, int session) {
         this.loop = loop;
         this.partition = partition;
         this.output = output;
         this.session = session;
-        this.unsentLogin = loginInput;
-        startWaiting();
-        partition.getScheduler().forwardPendingInputs();
     }
 
     boolean isConfirmed() {
@@ -60,6 +60,10 @@ final class SessionRoute {
         return partition.hasSymbol(symbol);
     }
 
+    boolean hasUnansweredCancel() {
+        return pendingInputs.hasOverdueCancel() || !partition.isAcknowledged(lastCancelSequence);
+    }
+
     int getPendingBytes() {
         return waiting ? pendingInputs.size() * PendingInputQueue.SLOT_LENGTH : 0;
     }
@@ -68,10 +72,11 @@ final class SessionRoute {
         pendingInputs.trimCapacity();
     }
 
-    /** The partition has accepted the login, and no order ID above {@code highestOrderId} has taken effect. */
-    void confirm(long highestOrderId) {
+    /** The partition has accepted the login, as {@code status} shows. */
+    void confirm(SessionStatusDecoder status) {
         confirmed = true;
-        mark = highestOrderId;
+        mark = status.highestOrderId();
+        clientFirstLoginNumber = status.firstLoginNumber();
         partition.getScheduler().forwardPendingInputs();
     }
 
@@ -93,13 +98,16 @@ final class SessionRoute {
 
     /**
      * Answers an enter or replace that is not forwarded. BUSY and REJECTED promise that no copy of the ID took effect.
-     * That is known only for a new ID above the mark of this login; any other gets UNAVAILABLE.
+     * That is known only for a new ID above the mark of this login, while no later login can have gone unnoticed; any
+     * other gets UNAVAILABLE.
      */
     void refuseOrder(RequestDecoder request, boolean knownDuplicate, ReportType type, Reason reason) {
         output.refuse(
                 request,
                 partition.getIndex(),
-                isUnusedId(request, knownDuplicate) ? type : ReportType.UNAVAILABLE,
+                isUnusedId(request, knownDuplicate) && !partition.mayServeOnlyOtherGateways()
+                        ? type
+                        : ReportType.UNAVAILABLE,
                 reason);
     }
 
@@ -113,10 +121,7 @@ final class SessionRoute {
         if (closed) {
             return 0;
         }
-        if (unsentLogin != null) {
-            partition.forward(session, unsentLogin, 0, 1, loop.getNowNs());
-            unsentLogin = null;
-        }
+
         expireOrders();
         int count = 0;
         while (confirmed
@@ -138,7 +143,7 @@ final class SessionRoute {
     /** Returns whether the scheduler must keep this route among its waiting routes. */
     boolean continueWaiting() {
         updateFull();
-        waiting = !closed && (unsentLogin != null || pendingInputs.size() > 0);
+        waiting = !closed && pendingInputs.size() > 0;
         return waiting;
     }
 
@@ -153,8 +158,20 @@ final class SessionRoute {
     }
 
     private void forward(OrderInputDecoder input, long arrivalNs) {
-        int cost = input.request().action() == Action.MASS_CANCEL ? MASS_CANCEL_COST : 1;
-        partition.forward(session, input.buffer(), input.offset() - Frame.HEADER_LENGTH, cost, arrivalNs);
+        int offset = input.offset() - Frame.HEADER_LENGTH;
+        switch (input.request().action()) {
+            case MASS_CANCEL -> {
+                massCancelInput.putBytes(0, input.buffer(), offset, Requests.INPUT_FRAME_LENGTH);
+                if (input.firstLoginNumber() != 0) {
+                    // The login on which the client first sent it may have had a number that was stale in this
+                    // partition.
+                    massCancelEncoder.firstLoginNumber(Math.max(input.firstLoginNumber(), clientFirstLoginNumber));
+                }
+                lastCancelSequence = partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
+            }
+            case CANCEL -> lastCancelSequence = partition.forward(session, input.buffer(), offset, 1, arrivalNs);
+            default -> partition.forward(session, input.buffer(), offset, 1, arrivalNs);
+        }
     }
 
     private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {

@@ -186,6 +186,10 @@ class ClientLibraryTest {
 
     @Test
     void shouldNotCancelLaterOrdersWhenTheLibraryResendsAMassCancel() {
+        // Partition 0 confirms the next login last, so the resend precedes the replay of the first answer.
+        exchange.getReplicas(0)
+                .forEach(replica ->
+                        exchange.getLink(replica, exchange.getGateway(1)).setLatencyNs(1_000_000));
         TestMember member = exchange.logIn(1);
         exchange.getSimulation()
                 .getNetwork()

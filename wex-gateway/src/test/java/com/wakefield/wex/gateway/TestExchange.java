@@ -2,6 +2,8 @@ package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.StreamPosition;
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
@@ -16,6 +18,7 @@ import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
@@ -26,11 +29,13 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Node;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Two partitions and two gateways on a simulated network. */
 final class TestExchange implements AutoCloseable {
@@ -46,9 +51,9 @@ final class TestExchange implements AutoCloseable {
     private static final LogSizes SMALL_LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
 
     private final Simulation simulation = new Simulation(1);
-    private final ClusterConfig config;
+    private ClusterConfig config;
     private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
-    private final Map<NodeConfig, ManagedNode> nodes = new HashMap<>();
+    private final Map<NodeConfig, ManagedNode> nodes = new LinkedHashMap<>();
     private final long maxGatewayBufferedBytes;
     private final LogSizes logSizes;
 
@@ -111,6 +116,41 @@ final class TestExchange implements AutoCloseable {
         nodes.put(nodeConfig, node);
     }
 
+    /** Starts a third gateway on its own host, as {@code wex admin add-node} does. */
+    NodeConfig addGateway() {
+        NodeConfig gateway = NodePlanner.planNodes(new NodeCounts(2, 3, 1, List.of()), List.of("host-8"), 9000).stream()
+                .filter(node -> node.name().equals("gateway-2"))
+                .findAny()
+                .orElseThrow();
+        publishConfig(
+                Stream.concat(config.nodes().stream(), Stream.of(gateway)).toList(),
+                config.accounts(),
+                config.removedSessions());
+        start(gateway);
+        waitUntil(getNode(gateway)::isReady);
+        return gateway;
+    }
+
+    void publishConfig(List<NodeConfig> nodeConfigs, List<Account> accounts, Map<Integer, String> removedSessions) {
+        config = new ClusterConfig(
+                config.day(),
+                config.settings(),
+                nodeConfigs,
+                config.listings(),
+                accounts,
+                config.clusterSecret(),
+                config.tls(),
+                config.members(),
+                removedSessions,
+                config.startOfDayCommands(),
+                config.revision() + 1);
+        nodes.forEach((nodeConfig, node) -> {
+            if (getProcess(nodeConfig).isAlive()) {
+                node.onConfigChange(config);
+            }
+        });
+    }
+
     SimulatedProcess getProcess(NodeConfig node) {
         return processes.get(node);
     }
@@ -149,11 +189,44 @@ final class TestExchange implements AutoCloseable {
     }
 
     Credentials getCredentials(int session) {
-        return config.accounts().get(session - 1).credentials();
+        return config.accounts().stream()
+                .filter(account -> account.session() == session)
+                .findAny()
+                .orElseThrow()
+                .credentials();
     }
 
     List<Endpoint> getGatewayEndpoints() {
-        return List.of(getGateway(0).getEndpoint(Service.ORDER), getGateway(1).getEndpoint(Service.ORDER));
+        return config.getNodes(NodeKind.GATEWAY).stream()
+                .map(gateway -> gateway.getEndpoint(Service.ORDER))
+                .toList();
+    }
+
+    SessionOptions createOptions(int session, ReplayStart replayStart, List<StreamPosition> positions) {
+        return new SessionOptions(getGatewayEndpoints(), getCredentials(session), TRADING_DAY, replayStart, positions);
+    }
+
+    SessionOptions createOptions(int session) {
+        return createOptions(session, ReplayStart.START_OF_DAY, List.of());
+    }
+
+    /** Drops all packets between {@code node} and each of {@code others}. */
+    void cutLinks(NodeConfig node, List<NodeConfig> others) {
+        others.forEach(other -> simulation.getNetwork().partition(node.host(), other.host()));
+    }
+
+    void pauseNodes(List<NodeConfig> nodeConfigs) {
+        nodeConfigs.forEach(node -> getProcess(node).pause());
+    }
+
+    /** Pauses two replicas, and waits until the third has stopped serving. */
+    void pausePartition(int partition) {
+        pauseNodes(getBackups(partition));
+        runForMs(2_000);
+    }
+
+    void resumePartition(int partition) {
+        getReplicas(partition).forEach(replica -> getProcess(replica).resume());
     }
 
     TestMember connect(SessionOptions options) {

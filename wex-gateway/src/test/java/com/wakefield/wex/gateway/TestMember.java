@@ -22,6 +22,7 @@ final class TestMember implements SessionListener {
     private final TradingSession session;
     private final List<Received> reports = new ArrayList<>();
     private String terminationCause = "";
+    private int disconnectCount;
 
     TestMember(SimulatedProcess process, SessionOptions options) {
         this.process = process;
@@ -48,6 +49,10 @@ final class TestMember implements SessionListener {
         return terminationCause;
     }
 
+    int getDisconnectCount() {
+        return disconnectCount;
+    }
+
     boolean isTerminated() {
         return !terminationCause.isEmpty();
     }
@@ -65,6 +70,11 @@ final class TestMember implements SessionListener {
                 report.quantity(),
                 report.leavesQuantity(),
                 report.reportSequence()));
+    }
+
+    @Override
+    public void onDisconnect(String cause) {
+        disconnectCount++;
     }
 
     @Override

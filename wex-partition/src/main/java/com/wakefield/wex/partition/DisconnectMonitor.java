@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -20,7 +21,10 @@ import org.slf4j.LoggerFactory;
  * Journals a {@code DisconnectInput} once a login with cancel on disconnect has been disconnected for its grace period.
  *
  * <p>The primary decides, because the gateway may have failed together with the member. A login is connected while a
- * gateway says so on an open link. A new primary starts every grace period anew, so a failover cancels nothing.
+ * gateway says so on an open link. A new primary starts every grace period anew.
+ *
+ * <p>A cancel that is due waits while the session may be connected after all: while a later login is on its way into
+ * the journal, and while a gateway may be looking for this primary.
  */
 final class DisconnectMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DisconnectMonitor.class);
@@ -29,12 +33,25 @@ final class DisconnectMonitor {
     /** Each input may cancel a whole step of orders, so those of a failed gateway's sessions are this far apart. */
     private static final long CANCEL_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
+    /** How long a gateway whose link has closed may need to open another, through a backup. */
+    private static final long DETOUR_TIMEOUT_NS = MILLISECONDS.toNanos(250);
+
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
     private final Timer pollTimer;
-    private final Long2ObjectHashMap<Connection> linksByLoginToken = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Presence> presencesByLoginToken = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<Disconnection> disconnectionsBySession = new Int2ObjectHashMap<>();
+
+    /** Until then, a gateway that has not reached this primary yet may have any login. */
+    private long gatewayDeadlineNs;
+
+    /** A login that a gateway has named on {@code link}. {@code expiryNs} is finite once that link has ended. */
+    private record Presence(Connection link, int session, int loginNumber, long expiryNs) {
+        boolean isConnected() {
+            return expiryNs == Long.MAX_VALUE;
+        }
+    }
 
     /** {@code canceledOrderId} is the mark at the last cancel. Orders that were in flight can raise the mark later. */
     private record Disconnection(long loginToken, long deadlineNs, long canceledOrderId) {}
@@ -48,7 +65,8 @@ final class DisconnectMonitor {
 
     /** Call this before the gateways learn the new role. They then tell a primary about their logins again. */
     void onServingRoleChange() {
-        linksByLoginToken.clear();
+        presencesByLoginToken.clear();
+        gatewayDeadlineNs = loop.getNowNs() + ConnectionOptions.INTERNAL.idleTimeoutNs();
         disconnectionsBySession.clear();
         if (replica.getServingRole() == ReplicaRole.PRIMARY) {
             pollTimer.schedule(POLL_INTERVAL_NS);
@@ -59,14 +77,24 @@ final class DisconnectMonitor {
 
     void onLoginPresence(Connection link, LoginPresenceDecoder presence) {
         if (Booleans.decode(presence.connected())) {
-            linksByLoginToken.put(presence.loginToken(), link);
+            presencesByLoginToken.put(
+                    presence.loginToken(),
+                    new Presence(link, presence.session(), presence.loginNumber(), Long.MAX_VALUE));
         } else {
-            linksByLoginToken.remove(presence.loginToken());
+            presencesByLoginToken.remove(presence.loginToken());
         }
     }
 
     void onLinkClose(Connection link) {
-        linksByLoginToken.values().removeIf(link::equals);
+        long expiryNs = loop.getNowNs() + DETOUR_TIMEOUT_NS;
+        presencesByLoginToken.replaceAll((loginToken, presence) -> presence.link() == link && presence.isConnected()
+                ? new Presence(link, presence.session(), presence.loginNumber(), expiryNs)
+                : presence);
+    }
+
+    /** Every gateway of the cluster has opened a link, on which its logins follow. */
+    void onAllGatewaysConnected() {
+        gatewayDeadlineNs = Math.min(gatewayDeadlineNs, loop.getNowNs() + DETOUR_TIMEOUT_NS);
     }
 
     private void pollSessions() {
@@ -74,17 +102,26 @@ final class DisconnectMonitor {
         if (!replica.canAppend(replica.getServingEpoch())) {
             return;
         }
+        presencesByLoginToken.values().removeIf(presence -> presence.expiryNs() <= loop.getNowNs());
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         for (int session = engine.findNextCancelOnDisconnectSession(0);
                 session > 0;
                 session = engine.findNextCancelOnDisconnectSession(session)) {
-            if (linksByLoginToken.containsKey(engine.getLoginToken(session))) {
+            Presence presence = presencesByLoginToken.get(engine.getLoginToken(session));
+            if (presence != null && presence.isConnected()) {
                 disconnectionsBySession.remove(session);
             } else if (cancelOrdersIfDue(engine, session)) {
                 pollTimer.schedule(CANCEL_INTERVAL_NS);
                 return;
             }
         }
+    }
+
+    private boolean mayBeConnected(int session, int minLoginNumber) {
+        return loop.getNowNs() < gatewayDeadlineNs
+                || presencesByLoginToken.values().stream()
+                        .anyMatch(
+                                presence -> presence.session() == session && presence.loginNumber() >= minLoginNumber);
     }
 
     private boolean cancelOrdersIfDue(MatchingEngine engine, int session) {
@@ -99,7 +136,8 @@ final class DisconnectMonitor {
         }
         if (loop.getNowNs() < disconnection.deadlineNs()
                 || orderCount == 0
-                || mark == disconnection.canceledOrderId()) {
+                || mark == disconnection.canceledOrderId()
+                || mayBeConnected(session, engine.getLoginNumber(session))) {
             return false;
         }
         disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));

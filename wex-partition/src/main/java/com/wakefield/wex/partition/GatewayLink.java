@@ -89,7 +89,8 @@ final class GatewayLink {
                 inputReceiver.onOrderInput(frame);
             }
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
-            case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
+            case LinkProbeDecoder.TEMPLATE_ID ->
+                LinkProber.answerProbe(loop, connection, probeReplyEncoder, replica.getAppliedPosition());
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));

@@ -2,7 +2,9 @@ package com.wakefield.wex.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.replication.Replica;
@@ -39,11 +41,16 @@ final class GatewayRoutes {
     private final Map<Long, Route> routesByLinkId = new HashMap<>();
     private final Set<Connection> currentConnections = new HashSet<>();
     private int checkCount;
+    private int gatewayCount;
 
     GatewayRoutes(EventLoop loop, Replica<?> replica, DisconnectMonitor disconnectMonitor) {
         this.replica = replica;
         this.disconnectMonitor = disconnectMonitor;
         this.checkTimer = loop.createTimer(this::handOverIfUnreachable);
+    }
+
+    void applyConfig(ClusterConfig config) {
+        gatewayCount = config.getNodes(NodeKind.GATEWAY).size();
     }
 
     void onServingRoleChange() {
@@ -62,6 +69,9 @@ final class GatewayRoutes {
         }
         routesByLinkId.put(openLink.linkId(), new Route(connection, openLink.openNumber(), openLink.firstHop()));
         currentConnections.add(connection);
+        if (routesByLinkId.size() >= gatewayCount) {
+            disconnectMonitor.onAllGatewaysConnected();
+        }
         if (openLink.firstHop() != DIRECT && !checkTimer.isScheduled()) {
             checkTimer.schedule(CHECK_INTERVAL_NS);
         }

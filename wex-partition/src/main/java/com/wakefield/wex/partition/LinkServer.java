@@ -65,6 +65,7 @@ final class LinkServer implements Acceptor {
         this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
         this.stallDetector = new StallDetector(replica);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
+        gatewayRoutes.applyConfig(config);
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
         loop.createTimer(() -> positionWatchers.forEach(this::sendSavedPosition))
                 .scheduleRepeating(POSITION_INTERVAL_NS);
@@ -73,6 +74,10 @@ final class LinkServer implements Acceptor {
     /** Returns the journal position up to which reports may have been sent. */
     long getDeliveredPosition() {
         return deliveredPosition;
+    }
+
+    void onConfigChange(ClusterConfig newConfig) {
+        gatewayRoutes.applyConfig(newConfig);
     }
 
     void onServingRoleChange() {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionState implements StateMachine {
     private static final int SNAPSHOT_VERSION = 4;
     private static final int MIN_SNAPSHOT_VERSION = 3;
+    private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -45,6 +46,7 @@ final class PartitionState implements StateMachine {
     private final SessionTable<SessionReports> reportsBySession = new SessionTable<>(SessionReports::new);
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
     private final AuditTrail auditTrail = new AuditTrail();
+    private final ClientLogins clientLogins = new ClientLogins();
     private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
@@ -71,6 +73,10 @@ final class PartitionState implements StateMachine {
 
     AuditTrail getAuditTrail() {
         return auditTrail;
+    }
+
+    ClientLogins getClientLogins() {
+        return clientLogins;
     }
 
     void setListener(@Nullable Listener listener) {
@@ -131,12 +137,14 @@ final class PartitionState implements StateMachine {
         }
         openBlocks.writeTo(snapshot);
         auditTrail.writeTo(snapshot);
+        clientLogins.writeTo(snapshot);
         getEngine().writeSnapshot(snapshot);
     }
 
     @Override
     public void readSnapshot(DataInput snapshot) throws IOException {
-        FormatVersions.check("the partition snapshot", snapshot.readInt(), MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
+        int version = snapshot.readInt();
+        FormatVersions.check("the partition snapshot", version, MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
         stateHash = snapshot.readLong();
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
             sequencesByLinkId.put(snapshot.readLong(), snapshot.readLong());
@@ -146,6 +154,9 @@ final class PartitionState implements StateMachine {
         }
         openBlocks.readFrom(snapshot);
         auditTrail.readFrom(snapshot);
+        if (version >= CLIENT_LOGINS_SNAPSHOT_VERSION) {
+            clientLogins.readFrom(snapshot);
+        }
         getEngine().readSnapshot(snapshot);
     }
 
@@ -159,10 +170,19 @@ final class PartitionState implements StateMachine {
             input.decode(progressDecoder);
             linkInputCount += progressDecoder.linkSequence() - getLinkSequence(progressDecoder.linkId());
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
-        } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID && listener != null) {
-            listener.onLogin(input.decode(loginDecoder).session());
+        } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
+            onLogin(input.decode(loginDecoder));
         } else if (input.getType() == AuditInputDecoder.TEMPLATE_ID) {
             auditTrail.addRecord(timestampNs, input);
+        }
+    }
+
+    private void onLogin(LoginInputDecoder login) {
+        if (getEngine().getLoginToken(login.session()) == login.loginToken()) {
+            clientLogins.onLogin(login);
+        }
+        if (listener != null) {
+            listener.onLogin(login.session());
         }
     }
 

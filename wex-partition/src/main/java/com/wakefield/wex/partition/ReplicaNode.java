@@ -108,6 +108,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     @Override
     public void onConfigChange(ClusterConfig newConfig) {
         commandService.onConfigChange(newConfig);
+        linkServer.onConfigChange(newConfig);
     }
 
     private int doWork(long nowNs) {

@@ -54,6 +54,7 @@ final class ReportSender {
                 .session(session)
                 .loginNumber(engine.getLoginNumber(session))
                 .loginToken(engine.getLoginToken(session))
+                .firstLoginNumber(replica.getStateMachine().getClientLogins().getFirstLoginNumber(session))
                 .highestOrderId(engine.getHighestOrderId(session))
                 .lastReportSequence(engine.getLastReportSequence(session))
                 .appliedPosition(replica.getAppliedPosition())

@@ -24,6 +24,10 @@ final class PacketQueue {
         this.link = simulation.getNetwork().getLink(source.getName(), target.getName());
     }
 
+    boolean isRefused() {
+        return link.isRefusing();
+    }
+
     /** Sends a packet, whose effect on the target host is {@code onArrival}. */
     void send(Runnable onArrival) {
         if (source.isPowered()) {

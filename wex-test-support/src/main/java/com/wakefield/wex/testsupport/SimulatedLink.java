@@ -8,6 +8,7 @@ public final class SimulatedLink {
 
     private final Runnable onDegraded;
     private boolean blocked;
+    private boolean refusing;
     private long latencyNs = DEFAULT_LATENCY_NS;
     private double lossProbability;
     private long latePacketCount;
@@ -19,6 +20,11 @@ public final class SimulatedLink {
     /** Sets whether every packet is lost. */
     public void setBlocked(boolean blocked) {
         this.blocked = blocked;
+    }
+
+    /** Sets whether each packet resets its connection, as a firewall that rejects does. */
+    public void setRefusing(boolean refusing) {
+        this.refusing = refusing;
     }
 
     /** Sets the mean one-way delay. Each packet takes 0.5 to 1.5 times {@code latencyNs}. */
@@ -36,6 +42,7 @@ public final class SimulatedLink {
     /** Removes every fault. */
     public void reset() {
         blocked = false;
+        refusing = false;
         latencyNs = DEFAULT_LATENCY_NS;
         lossProbability = 0;
     }
@@ -43,6 +50,10 @@ public final class SimulatedLink {
     /** Returns how many packets have arrived late, because they or an earlier one had to be retransmitted. */
     public long getLatePacketCount() {
         return latePacketCount;
+    }
+
+    boolean isRefusing() {
+        return refusing;
     }
 
     void onDelivery(long delayNs) {

@@ -35,7 +35,7 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     void connect(Endpoint endpoint) {
         outgoingPackets.send(() -> {
             SimulatedListener listener = simulation.getNetwork().findListener(endpoint);
-            if (listener == null || closed) {
+            if (listener == null || closed || outgoingPackets.isRefused()) {
                 fail("Connection refused");
                 return;
             }
@@ -88,6 +88,9 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     @Override
     public int write(ByteBuffer source) throws IOException {
         simulation.beginSystemCall(0);
+        if (outgoingPackets.isRefused()) {
+            abort();
+        }
         throwIfFailed();
         int length = Math.min(source.remaining(), getWritableLength());
         if (length > 0) {

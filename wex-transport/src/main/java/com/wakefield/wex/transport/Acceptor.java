@@ -9,6 +9,11 @@ public interface Acceptor {
     @Nullable
     String findPassword(String username);
 
+    /** Returns whether a failed authentication is final. Otherwise the client is told to try another server. */
+    default boolean hasCurrentPasswords() {
+        return true;
+    }
+
     /** Returns the oldest protocol version that {@code username} may use. Nodes must all have the current one. */
     default int getOldestProtocolVersion(String username) {
         return ProtocolVersion.CURRENT;

@@ -80,7 +80,17 @@ public final class LinkProber {
 
     /** Answers the probe that {@code connection} has just received. */
     public static void answerProbe(EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder) {
-        connection.append(encoder).timeNs(loop.getNowNs()).maxQueuedNs(loop.getNowNs() - connection.getArrivalNs());
+        answerProbe(loop, connection, encoder, 0);
+    }
+
+    /** The same, for a replica that has applied its journal up to {@code appliedPosition}. */
+    public static void answerProbe(
+            EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder, long appliedPosition) {
+        connection
+                .append(encoder)
+                .timeNs(loop.getNowNs())
+                .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs())
+                .appliedPosition(appliedPosition);
         connection.flushUnlessPaced();
     }
 

@@ -74,7 +74,7 @@ final class ServerHandshake implements ConnectionHandler {
         byte[] expectedSignature = signer.sign(
                 Signer.CLIENT_LABEL, serverNonce, clientNonce, username, Objects.requireNonNullElse(password, "-"));
         if (!MessageDigest.isEqual(expectedSignature, signature) || password == null) {
-            connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "unknown username or wrong password");
+            refuseCredentials(connection);
             return;
         }
         int oldestVersion = acceptor.getOldestProtocolVersion(username);
@@ -97,6 +97,16 @@ final class ServerHandshake implements ConnectionHandler {
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
         unauthenticated.remove(connection);
+    }
+
+    private void refuseCredentials(Connection connection) {
+        String cause = "unknown username or wrong password";
+        if (acceptor.hasCurrentPasswords()) {
+            connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, cause);
+        } else {
+            connection.disconnect(
+                    DisconnectReason.CLOSED, cause + ", but this node is cut off and may have missed a change");
+        }
     }
 
     private void checkIdentity(Connection connection, NodeIdentity client) {

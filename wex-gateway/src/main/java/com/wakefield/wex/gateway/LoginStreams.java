@@ -1,0 +1,87 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** The report streams of one login, and where each of them starts. */
+final class LoginStreams {
+    private final MemberConnection member;
+    private final List<RoutedStream> streams = new ArrayList<>();
+
+    /** By stream, the last report that is known to precede LoginAccepted, if the member asks to skip those. */
+    private final Map<ReportStream, Long> skippedSequences = new HashMap<>();
+
+    private boolean skipsReports;
+
+    private record RoutedStream(ReportRouter router, ReportStream stream) {}
+
+    LoginStreams(MemberConnection member, ReplayStart replayStart) {
+        this.member = member;
+        this.skipsReports = replayStart == ReplayStart.LOGIN;
+    }
+
+    ReportStream addStream(
+            PartitionClient partition,
+            MemberOutput output,
+            int session,
+            BiConsumer<ReportStream, SessionStatusDecoder> statusHandler) {
+        ReportStream added = new ReportStream(output, session, (stream, status) -> {
+            if (skipsReports) {
+                skippedSequences.merge(stream, status.lastReportSequence(), Math::max);
+            }
+            statusHandler.accept(stream, status);
+        });
+        streams.add(new RoutedStream(partition.getReportRouter(), added));
+        partition.getReportRouter().addStream(added);
+        return added;
+    }
+
+    /** A later status may count reports that the member expects. A stream without any status starts with the day. */
+    void onLoginAccepted() {
+        skipsReports = false;
+    }
+
+    /** Opens {@code stream} and returns true, unless the member's resume position is past the end in {@code status}. */
+    boolean tryOpenStream(int partition, ReportStream stream, SessionStatusDecoder status) {
+        long lastSeenSequence = member.getResumePositions()
+                .getLastSequence(stream.getSession(), partition, skippedSequences.getOrDefault(stream, 0L));
+        long lastReportSequence = status.lastReportSequence();
+        long highestOrderId = status.highestOrderId();
+        if (lastSeenSequence > lastReportSequence) {
+            return false;
+        }
+        stream.open(
+                lastSeenSequence + 1,
+                nextSequence -> member.getConnection()
+                        .append(new StreamOpenedEncoder())
+                        .session(stream.getSession())
+                        .partition(partition)
+                        .lastReportSequence(lastReportSequence)
+                        .nextReportSequence(nextSequence)
+                        .highestOrderId(highestOrderId));
+        return true;
+    }
+
+    /** Asks for the status of each stream of {@code partition} that is not open. */
+    void requestStatuses(PartitionClient partition) {
+        streams.stream()
+                .filter(routed -> routed.router() == partition.getReportRouter()
+                        && !routed.stream().isOpen())
+                .forEach(routed -> routed.router().requestStatus(routed.stream()));
+    }
+
+    void resumeStreams() {
+        streams.forEach(routed -> routed.router().resumeStream(routed.stream()));
+    }
+
+    void close() {
+        streams.forEach(routed -> routed.router().removeStream(routed.stream()));
+        streams.clear();
+    }
+}

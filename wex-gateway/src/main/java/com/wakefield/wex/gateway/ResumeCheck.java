@@ -1,0 +1,54 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+
+/**
+ * Finds out whether a report exists, before the login that names it as its resume position is journaled. A replica that
+ * lacks the report may only be behind. That is ruled out once it has applied a <i>barrier</i>: an input without effect
+ * that was forwarded after the login arrived.
+ */
+final class ResumeCheck {
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    private final PartitionClient partition;
+    private final ReportStream stream;
+    private final long reportSequence;
+    private boolean valid;
+    private boolean needsBarrier;
+    private long barrierSequence = UNKNOWN;
+    private long barrierPosition = UNKNOWN;
+
+    ResumeCheck(PartitionClient partition, ReportStream stream, long reportSequence) {
+        this.partition = partition;
+        this.stream = stream;
+        this.reportSequence = reportSequence;
+        this.valid = reportSequence == 0;
+    }
+
+    boolean isValid() {
+        return valid;
+    }
+
+    /** Returns false if {@code status} proves that the report does not exist. */
+    boolean checkStatus(SessionStatusDecoder status) {
+        valid |= reportSequence <= status.lastReportSequence();
+        needsBarrier = !valid;
+        return valid || status.appliedPosition() < barrierPosition;
+    }
+
+    /** Takes the next step towards a status that decides. */
+    void poll() {
+        if (!needsBarrier) {
+            return;
+        }
+        if (barrierSequence == UNKNOWN && partition.hasResponsivePrimary()) {
+            LoginId staleLogin = new LoginId(stream.getSession(), 0, 0, 0);
+            barrierSequence =
+                    partition.forwardLogin(stream.getSession(), staleLogin.encodeInput(CancelOnDisconnect.OFF));
+        } else if (partition.isAcknowledged(barrierSequence)) {
+            barrierPosition = Math.min(barrierPosition, partition.getSeenEntry().position());
+            partition.getReportRouter().requestStatus(stream);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
+import static com.wakefield.wex.gateway.TestExchange.TRADING_DAY;
+import static com.wakefield.wex.gateway.TestExchange.ZETA;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static com.wakefield.wex.protocol.codec.ReportType.NOT_OPEN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.RawConnection;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only an accepted login ends or changes the grace period of cancel on disconnect, and each one does. */
+class GracePeriodTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION, 1);
+
+    @ParameterizedTest
+    @CsvSource({"0, 2000", "0, 0", "1, 2000", "1, 0"})
+    void shouldCancelDespiteRejectedLogins(int invalidPartition, int gracePeriodMs) {
+        enterOrder(2_000).getConnection().close();
+
+        for (int loginNumber = 2; loginNumber < 13; loginNumber++) {
+            RawConnection connection = sendLogin(loginNumber, gracePeriodMs, invalidPartition, 1_000);
+            exchange.runForMs(200);
+            assertThat(connection.getCloseText()).contains("INVALID_RESUME_POSITION");
+        }
+
+        assertThat(dropCopy.getReportTypes()).startsWith(ACCEPTED, CANCELED);
+    }
+
+    @Test
+    void shouldKeepTheOrdersOfALoginThatWaitsForASlowSync() {
+        PlainMember member = enterOrder(2_000);
+        List<NodeConfig> backups = exchange.getBackups(0);
+        exchange.getProcess(backups.get(0)).crash();
+        exchange.getProcess(backups.get(1)).getHost().getDisk("data").stallSyncs(SECONDS.toNanos(4));
+        member.sendCancel(99, ACME);
+        exchange.runForMs(400);
+
+        member.getConnection().close();
+        PlainMember nextLogin = new PlainMember(exchange, 1, 2, 2_000);
+        exchange.runForMs(6_000);
+
+        assertThat(nextLogin.getConnection().isOpen()).isTrue();
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, NOT_OPEN);
+    }
+
+    @Test
+    void shouldKeepTheOrdersOfALoginThatWaitsForAnotherPartition() {
+        PlainMember member = enterOrder(50);
+        member.enterOrder(ZETA);
+        exchange.runForMs(50);
+        exchange.pauseNodes(exchange.getReplicas(1));
+
+        member.getConnection().close();
+        RawConnection connection = sendLogin(2, 50, 1, 1);
+        exchange.runForMs(2_000);
+
+        assertThat(connection.getMessages(LoginAcceptedDecoder::new)).hasSize(1);
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000, true", "3000, 0, false"})
+    void shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown(
+            int firstPeriodMs, int secondPeriodMs, boolean isCanceled) {
+        enterOrder(firstPeriodMs);
+        exchange.pausePartition(0);
+
+        new PlainMember(exchange, 1, 2, secondPeriodMs).getConnection().close();
+        exchange.runForMs(1_000);
+        exchange.resumePartition(0);
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldKeepTheOrdersWhenTheGatewayIsCutFromTheNextPrimary(int backupIndex) {
+        enterOrder(1);
+        exchange.runForMs(1_000);
+        NodeConfig successor = exchange.getBackups(0).get(backupIndex);
+
+        exchange.cutLinks(exchange.getGateway(0), List.of(successor));
+        ((ReplicaNode) exchange.getNode(exchange.getPrimary(0)))
+                .getReplica()
+                .startHandover(exchange.getReplicas(0).indexOf(successor));
+        exchange.runForMs(5_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldKeepTheOrdersWhenTheGatewayPausesDuringAFailover() {
+        enterOrder(20);
+
+        exchange.getProcess(exchange.getGateway(0)).pause();
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.runForMs(1_500);
+        exchange.getProcess(exchange.getGateway(0)).resume();
+        exchange.runForMs(5_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset() {
+        enterOrder(1);
+        NodeConfig gateway = exchange.getGateway(0);
+        exchange.getBackups(0)
+                .forEach(backup -> exchange.getLink(gateway, backup).setLatencyNs(MILLISECONDS.toNanos(15)));
+        exchange.runForMs(2_000);
+
+        exchange.getLink(gateway, exchange.getPrimary(0)).setRefusing(true);
+        exchange.runForMs(5_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    private PlainMember enterOrder(int gracePeriodMs) {
+        PlainMember member = new PlainMember(exchange, 1, 1, gracePeriodMs);
+        member.enterOrder(ACME);
+        return member;
+    }
+
+    private RawConnection sendLogin(int loginNumber, int gracePeriodMs, int partition, long lastReportSequence) {
+        RawConnection connection = exchange.authenticate(1);
+        connection.send(Frames.encode(
+                new ResumeStreamEncoder(),
+                resume -> resume.session(1).partition(partition).lastReportSequence(lastReportSequence)));
+        connection.send(Frames.encode(
+                new LoginEncoder(),
+                login -> login.tradingDay(TRADING_DAY).loginNumber(loginNumber).cancelOnDisconnectMs(gracePeriodMs)));
+        return connection;
+    }
+}
