@@ -68,6 +68,8 @@
     <field name="lastReportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
     <field name="partition" id="3" type="uint16"/>
+    <field name="openingLoginNumber" id="4" type="OptionalInt32" sinceVersion="3"
+      description="The last login of this client that opened the stream. Another client's login since then ends this one."/>
   </sbe:message>
 
   <sbe:message name="Login" id="11">

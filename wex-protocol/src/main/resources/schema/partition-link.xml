@@ -50,6 +50,7 @@
     <field name="endsReplay" id="7" type="BooleanType" description="Set once for each SubscribeReports."/>
     <field name="firstLoginNumber" id="8" type="OptionalInt32" sinceVersion="3"
       description="Of the latest logins, the first with their clientId; 0 if they have none."/>
+    <field name="clientId" id="9" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">

@@ -23,9 +23,9 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Pacing;
 import com.wakefield.wex.transport.Timer;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
@@ -41,7 +41,7 @@ final class SessionConnection implements ConnectionHandler {
     private final SessionListener listener;
     private final RetryQueue retryQueue;
     private final StreamPositions positions = new StreamPositions();
-    private final BitSet openedPartitions = new BitSet();
+    private final Int2IntHashMap openingLoginNumbersByPartition = new Int2IntHashMap(0);
     private final ReplayProgress replayProgress = new ReplayProgress();
     private final Refusal refusal = new Refusal();
     private final Timer staleOrderTimer;
@@ -133,7 +133,7 @@ final class SessionConnection implements ConnectionHandler {
         failedAttemptCount = 0;
         caughtUp = false;
         replayProgress.reset();
-        positions.appendResumeMessages(connection);
+        positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
         connection
                 .append(new LoginEncoder())
                 .tradingDay(options.tradingDay())
@@ -201,7 +201,7 @@ final class SessionConnection implements ConnectionHandler {
         }
         positions.set(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
         replayProgress.onStreamOpened(stream);
-        openedPartitions.set(stream.partition());
+        openingLoginNumbersByPartition.put(stream.partition(), loginNumber);
         highestMark = Math.max(highestMark, stream.highestOrderId());
         listener.onStreamOpened(stream);
     }
@@ -220,7 +220,7 @@ final class SessionConnection implements ConnectionHandler {
     private void onLoginRejected(LoginRejectedDecoder rejected) {
         loggedIn = false;
         // Once every partition has accepted a login of this object, a higher number can only be another host's.
-        boolean hasOwnedSession = openedPartitions.cardinality() == partitionCount;
+        boolean hasOwnedSession = openingLoginNumbersByPartition.size() == partitionCount;
         if (rejected.reason() == LoginRejectReason.STALE_LOGIN_NUMBER && !hasOwnedSession) {
             loginNumber = rejected.loginNumber();
             isAdoptingLoginNumber = true;

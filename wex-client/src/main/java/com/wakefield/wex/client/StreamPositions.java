@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The last report delivered from each stream of a session. */
@@ -35,12 +36,17 @@ public final class StreamPositions {
 
     /** Appends the ResumeStream messages that continue from these positions. */
     public void appendResumeMessages(Connection connection) {
+        appendResumeMessages(connection, partition -> 0);
+    }
+
+    void appendResumeMessages(Connection connection, IntUnaryOperator openingLoginNumbersByPartition) {
         for (StreamPosition position : toList()) {
             connection
                     .append(new ResumeStreamEncoder())
                     .lastReportSequence(position.lastReportSequence())
                     .session(position.session())
-                    .partition(position.partition());
+                    .partition(position.partition())
+                    .openingLoginNumber(openingLoginNumbersByPartition.applyAsInt(position.partition()));
         }
     }
 

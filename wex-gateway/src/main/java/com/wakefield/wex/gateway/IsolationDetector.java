@@ -72,14 +72,8 @@ final class IsolationDetector {
             partition.setReachability(reachability);
             changeTimesNs[index] = nowNs;
         }
-        if (nowNs - changeTimesNs[index] < MIN_STABLE_DURATION_NS) {
-            return;
-        }
-        if (reachability == Reachability.CUT_OFF) {
-            mover.moveSessions(index, login -> true, hasAnyPrimary() && !peers.isReachedByPeer(index));
-        } else if (reachability == Reachability.PRESUMED_DOWN) {
-            // Only a member can find out which it is. That is worth a disconnection if its cancel would wait for good.
-            mover.moveSessions(index, login -> login.hasUnansweredCancel(index), true);
+        if (reachability == Reachability.CUT_OFF && nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS) {
+            mover.moveSessions(index, hasAnyPrimary() && !peers.isReachedByPeer(index));
         }
     }
 

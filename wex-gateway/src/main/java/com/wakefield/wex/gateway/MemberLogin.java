@@ -102,10 +102,6 @@ final class MemberLogin {
         requestRouter.route(message, arrivalNs);
     }
 
-    boolean hasUnansweredCancel(int partition) {
-        return routes[partition].hasUnansweredCancel();
-    }
-
     long getHeldBytes() {
         long heldBytes = 0;
         for (SessionRoute route : routes) {
@@ -149,14 +145,15 @@ final class MemberLogin {
         }
         ReportStream ownStream = streams.addStream(
                 partition, output, id.session(), (stream, status) -> onOwnStatus(index, stream, status));
-        resumeChecks[index] = new ResumeCheck(
-                partition, ownStream, member.getResumePositions().getLastSequence(id.session(), index, 0));
+        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions());
     }
 
     // A status with a lower login number comes from a replica that has not applied this login yet.
     private void onOwnStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
         boolean isConfirmed = routes[partition].isConfirmed();
-        if (status.loginToken() != id.token() && status.loginNumber() >= id.number()) {
+        if (phase == Phase.CHECKING_POSITIONS && resumeChecks[partition].showsTakeover(status, id.clientId())) {
+            member.reject(LoginRejectReason.SUPERSEDED, status.loginNumber());
+        } else if (status.loginToken() != id.token() && status.loginNumber() >= id.number()) {
             member.reject(
                     isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
@@ -229,7 +226,10 @@ final class MemberLogin {
         return switch (partition.getReachability()) {
             case REACHED -> loop.getNowNs() >= phaseDeadlineNs && partition.getReachedDurationNs() >= PHASE_TIMEOUT_NS;
             case UNKNOWN -> false;
-            case DOWN, PRESUMED_DOWN -> !partition.hasPrimary() || loop.getNowNs() - startNs >= PHASE_TIMEOUT_NS;
+            case DOWN, PRESUMED_DOWN ->
+                phase == Phase.CHECKING_POSITIONS
+                        || !partition.hasPrimary()
+                        || loop.getNowNs() - startNs >= PHASE_TIMEOUT_NS;
             case CUT_OFF ->
                 member.getMover().hasReturned(this)
                         && partitions.stream().anyMatch(PartitionClient::hasResponsivePrimary);

@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,16 +51,15 @@ final class MemberMover {
     }
 
     /**
-     * Disconnects the logins that pass {@code filter} and whose delay has ended.
+     * Disconnects the logins whose delay has ended.
      *
      * @param backsOff whether each return doubles the delay, because there may be no better gateway
      */
-    void moveSessions(int partition, Predicate<MemberLogin> filter, boolean backsOff) {
+    void moveSessions(int partition, boolean backsOff) {
         long nowNs = loop.getNowNs();
         for (MemberLogin login : List.copyOf(logins)) {
             long delayNs = getDelayNs(login);
-            if (nowNs - login.getStartNs() >= (backsOff ? delayNs : Math.min(delayNs, MIN_DELAY_NS))
-                    && filter.test(login)) {
+            if (nowNs - login.getStartNs() >= (backsOff ? delayNs : Math.min(delayNs, MIN_DELAY_NS))) {
                 long nextDelayNs = Math.max(MIN_DELAY_NS, backsOff ? Math.min(2 * delayNs, MAX_DELAY_NS) : 0);
                 lastMovesBySession.put(
                         login.getId().session(), new Move(login.getId().clientId(), nowNs, nextDelayNs));

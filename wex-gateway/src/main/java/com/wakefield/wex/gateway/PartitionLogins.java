@@ -33,10 +33,13 @@ final class PartitionLogins {
 
     /** An accepted login is never withdrawn, so the earlier ones of its session need not be sent. */
     void onAccepted(LoginId login) {
-        unsentInputs
-                .keySet()
-                .removeIf(other ->
-                        other.session() == login.session() && other.number() <= login.number() && !other.equals(login));
+        if (unsentInputs.containsKey(login)) {
+            unsentInputs
+                    .keySet()
+                    .removeIf(other -> other.session() == login.session()
+                            && other.number() <= login.number()
+                            && !other.equals(login));
+        }
     }
 
     void withdrawInput(LoginId login) {

@@ -4,9 +4,9 @@ import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 
 /**
- * Finds out whether a report exists, before the login that names it as its resume position is journaled. A replica that
- * lacks the report may only be behind. That is ruled out once it has applied a <i>barrier</i>: an input without effect
- * that was forwarded after the login arrived.
+ * Finds out, before a login is journaled, whether it may resume in one partition from the report that it names. A
+ * replica that lacks the report may only be behind. That is ruled out once it has applied a <i>barrier</i>: an input
+ * without effect that was forwarded after the login arrived.
  */
 final class ResumeCheck {
     private static final long UNKNOWN = Long.MAX_VALUE;
@@ -14,20 +14,27 @@ final class ResumeCheck {
     private final PartitionClient partition;
     private final ReportStream stream;
     private final long reportSequence;
+    private final int openingLoginNumber;
     private boolean valid;
     private boolean needsBarrier;
     private long barrierSequence = UNKNOWN;
     private long barrierPosition = UNKNOWN;
 
-    ResumeCheck(PartitionClient partition, ReportStream stream, long reportSequence) {
+    ResumeCheck(PartitionClient partition, ReportStream stream, ResumePositions positions) {
         this.partition = partition;
         this.stream = stream;
-        this.reportSequence = reportSequence;
-        this.valid = reportSequence == 0;
+        this.reportSequence = positions.getLastSequence(stream.getSession(), partition.getIndex(), 0);
+        this.openingLoginNumber = positions.getOpeningLoginNumber(partition.getIndex());
+        this.valid = reportSequence == 0 && openingLoginNumber == 0;
     }
 
     boolean isValid() {
         return valid;
+    }
+
+    /** Returns whether another client has logged in since the partition last confirmed a login of {@code clientId}. */
+    boolean showsTakeover(SessionStatusDecoder status, long clientId) {
+        return openingLoginNumber != 0 && status.loginNumber() > openingLoginNumber && status.clientId() != clientId;
     }
 
     /** Returns false if {@code status} proves that the report does not exist. */

@@ -11,11 +11,13 @@ final class ResumePositions {
 
     private final List<Integer> readableSessions;
     private final int partitionCount;
+    private final int[] openingLoginNumbers;
     private final Map<StreamKey, Long> lastSequences = new HashMap<>();
 
     ResumePositions(List<Integer> readableSessions, int partitionCount) {
         this.readableSessions = readableSessions;
         this.partitionCount = partitionCount;
+        this.openingLoginNumbers = new int[partitionCount];
     }
 
     /** Records a position and returns true, unless it is negative or names a stream that the member may not read. */
@@ -26,7 +28,14 @@ final class ResumePositions {
             return false;
         }
         lastSequences.put(new StreamKey(resume.session(), resume.partition()), resume.lastReportSequence());
+        openingLoginNumbers[resume.partition()] =
+                Math.max(openingLoginNumbers[resume.partition()], resume.openingLoginNumber());
         return true;
+    }
+
+    /** Returns the client's last login that {@code partition} has confirmed, or 0. */
+    int getOpeningLoginNumber(int partition) {
+        return openingLoginNumbers[partition];
     }
 
     /** Returns the last report that the member has seen of a stream, or {@code defaultSequence} if it named none. */

@@ -4,6 +4,7 @@ import com.wakefield.wex.gateway.PendingInputQueue.InputConsumer;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -39,7 +40,7 @@ final class SessionRoute {
     private boolean confirmed;
     private long mark;
     private int clientFirstLoginNumber;
-    private long lastCancelSequence;
+
     private boolean waiting;
     private boolean full;
     private boolean closed;
@@ -58,10 +59,6 @@ final class SessionRoute {
     /** Once the login is confirmed, this holds for every symbol that an earlier login can have traded here. */
     boolean hasSymbol(long symbol) {
         return partition.hasSymbol(symbol);
-    }
-
-    boolean hasUnansweredCancel() {
-        return pendingInputs.hasOverdueCancel() || !partition.isAcknowledged(lastCancelSequence);
     }
 
     int getPendingBytes() {
@@ -159,19 +156,17 @@ final class SessionRoute {
 
     private void forward(OrderInputDecoder input, long arrivalNs) {
         int offset = input.offset() - Frame.HEADER_LENGTH;
-        switch (input.request().action()) {
-            case MASS_CANCEL -> {
-                massCancelInput.putBytes(0, input.buffer(), offset, Requests.INPUT_FRAME_LENGTH);
-                if (input.firstLoginNumber() != 0) {
-                    // The login on which the client first sent it may have had a number that was stale in this
-                    // partition.
-                    massCancelEncoder.firstLoginNumber(Math.max(input.firstLoginNumber(), clientFirstLoginNumber));
-                }
-                lastCancelSequence = partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
-            }
-            case CANCEL -> lastCancelSequence = partition.forward(session, input.buffer(), offset, 1, arrivalNs);
-            default -> partition.forward(session, input.buffer(), offset, 1, arrivalNs);
+        if (input.request().action() != Action.MASS_CANCEL) {
+            partition.forward(session, input.buffer(), offset, 1, arrivalNs);
+            return;
         }
+        massCancelInput.putBytes(0, input.buffer(), offset, Requests.INPUT_FRAME_LENGTH);
+        if (input.firstLoginNumber() != 0) {
+            // The login on which the client first sent it may have had a number that was stale in this
+            // partition.
+            massCancelEncoder.firstLoginNumber(Math.max(input.firstLoginNumber(), clientFirstLoginNumber));
+        }
+        partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
     }
 
     private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {

@@ -13,8 +13,9 @@ import java.util.TreeMap;
  */
 final class ClientLogins {
     private static final long NO_CLIENT_ID = 0;
+    private static final FirstLogin NO_LOGIN = new FirstLogin(NO_CLIENT_ID, 0);
 
-    private record FirstLogin(long clientId, int loginNumber) {}
+    record FirstLogin(long clientId, int loginNumber) {}
 
     private final Map<Integer, FirstLogin> loginsBySession = new TreeMap<>();
 
@@ -28,10 +29,9 @@ final class ClientLogins {
         }
     }
 
-    /** Returns 0 if the current login of {@code session} has no client ID. */
-    int getFirstLoginNumber(int session) {
-        FirstLogin first = loginsBySession.get(session);
-        return first == null ? 0 : first.loginNumber();
+    /** Both fields are 0 if the current login of {@code session} has no client ID. */
+    FirstLogin getFirstLogin(int session) {
+        return loginsBySession.getOrDefault(session, NO_LOGIN);
     }
 
     void writeTo(DataOutput output) throws IOException {

@@ -49,12 +49,15 @@ final class ReportSender {
     void sendStatus(int session, boolean endsReplay) {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         sendNewSymbols(engine);
+        ClientLogins.FirstLogin firstLogin =
+                replica.getStateMachine().getClientLogins().getFirstLogin(session);
         connection
                 .append(statusEncoder)
                 .session(session)
                 .loginNumber(engine.getLoginNumber(session))
                 .loginToken(engine.getLoginToken(session))
-                .firstLoginNumber(replica.getStateMachine().getClientLogins().getFirstLoginNumber(session))
+                .firstLoginNumber(firstLogin.loginNumber())
+                .clientId(firstLogin.clientId())
                 .highestOrderId(engine.getHighestOrderId(session))
                 .lastReportSequence(engine.getLastReportSequence(session))
                 .appliedPosition(replica.getAppliedPosition())

@@ -74,7 +74,9 @@ final class Member extends SupervisedProcess {
             return false;
         }
         TradingSession session = getNewestSession().getSession();
-        List<StreamPosition> positions = session.getStreamPositions();
+        List<StreamPosition> positions = session.getStreamPositions().stream()
+                .filter(position -> position.session() != StreamPosition.OTHER_SESSIONS)
+                .toList();
         return session.isLoggedIn()
                 && session.getUnansweredCount() == 0
                 && positions.size() == cluster.getMonitors().size()

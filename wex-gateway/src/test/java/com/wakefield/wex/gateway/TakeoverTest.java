@@ -1,0 +1,52 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.Side;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A host that a standby has replaced does not take the session back when its network returns. */
+class TakeoverTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    @Test
+    void shouldEndAHostThatNeverReachedOnePartition() {
+        exchange.pausePartition(1);
+        TestMember oldHost = exchange.logIn(1, 0);
+        oldHost.getProcess().pause();
+        oldHost.getProcess().resetConnections(1);
+
+        assertStandbyKeepsTheSession(oldHost);
+    }
+
+    @Test
+    void shouldEndAHostWhoseLostLoginsHaveRaisedItsNumber() {
+        TestMember oldHost = exchange.logIn(1, 0);
+        exchange.cutLinks(exchange.getGateway(0), exchange.getConfig().getNodes(NodeKind.REPLICA));
+        exchange.waitUntil(() -> oldHost.getDisconnectCount() == 3);
+        oldHost.getProcess().pause();
+        exchange.getSimulation().getNetwork().heal();
+        exchange.runForMs(4_000);
+
+        assertStandbyKeepsTheSession(oldHost);
+    }
+
+    private void assertStandbyKeepsTheSession(TestMember oldHost) {
+        oldHost.getSession().massCancel(ACME);
+        TestMember standby = exchange.logIn(1, 1);
+        standby.enter(1_000, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(standby);
+
+        oldHost.getProcess().resume();
+        exchange.runForMs(5_000);
+
+        assertThat(standby.getTerminationCause()).isEmpty();
+        assertThat(standby.getReportTypes()).containsExactly(ACCEPTED);
+        assertThat(oldHost.getTerminationCause()).contains("another login took over");
+    }
+}
