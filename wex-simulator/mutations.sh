@@ -212,8 +212,8 @@ define_mutation trade-with-covered-orders Matcher \
   '|| state.hasCoveredOrders()' ''
 test=matching.CancelFinalityTest#shouldNotTradeWithOrdersThatAKillSwitchHasYetToRemove \
   define_mutation trade-after-a-kill-switch MassCancelQueue \
-  'widest != null && widest.coversOrderId(order)' \
-  'widest != null && widest.orderId != 0 && widest.coversOrderId(order)'
+  'massCancels.add(massCancel);' \
+  'massCancels.add(massCancel); if (massCancel.orderId == 0) { return; }'
 test=matching.CancelFinalityTest#shouldAnswerBusyWithoutAnyEffectIfTooManyCoveredOrdersAreInTheWay \
   define_mutation remove-covered-orders-without-a-limit Matcher \
   'preview.coveredCount > maxCount ||' ''
