@@ -129,8 +129,11 @@ final class LinkServer implements Acceptor {
         return new LinkHandler();
     }
 
+    /** Publishers take this as proof that they are current, which a backup without a primary cannot give. */
     private void sendSavedPosition(Connection connection) {
-        if (replica.getServingRole() != ReplicaRole.RECOVERING) {
+        ReplicaRole role = replica.getServingRole();
+        if (role == ReplicaRole.PRIMARY
+                || (role == ReplicaRole.BACKUP && replica.findPrimaryPeerIndex().isPresent())) {
             connection.append(positionEncoder).savedPosition(replica.getSavedPosition());
         }
     }
