@@ -82,7 +82,7 @@ final class RandomScenario {
         for (PartitionMonitor monitor : exchange.getCluster().getMonitors()) {
             monitor.setTransitionListener(() -> onReplicaTransition(monitor.getReplicas()));
         }
-        simulation.runFor(Duration.ofNanos(durationNs));
+        exchange.runFor(Duration.ofNanos(durationNs));
         active = false;
         injector.undoAll();
     }

@@ -26,6 +26,7 @@ final class SimulatedExchange implements AutoCloseable {
     private static final Duration FEED_FAILOVER_TIMEOUT = Duration.ofSeconds(6);
 
     private static final Duration FEED_CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+    private static final long STALE_MARK_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     private final Simulation simulation;
@@ -36,6 +37,7 @@ final class SimulatedExchange implements AutoCloseable {
     private final List<ItchReader> itchReaders;
     private final List<SupervisedProcess> processes;
     private long nextPollNs;
+    private long nextStaleMarkCheckNs;
 
     SimulatedExchange(Simulation simulation, RunParameters parameters) {
         this(simulation, parameters, parameters.sessionCount());
@@ -171,7 +173,25 @@ final class SimulatedExchange implements AutoCloseable {
         }
     }
 
+    /** Runs for {@code duration}, and checks meanwhile that no subscriber takes an old book for current. */
+    void runFor(Duration duration) {
+        simulation.tryRunUntil(
+                () -> {
+                    checkStaleMarksIfDue();
+                    return false;
+                },
+                duration);
+    }
+
+    private void checkStaleMarksIfDue() {
+        if (simulation.getNowNs() >= nextStaleMarkCheckNs) {
+            nextStaleMarkCheckNs = simulation.getNowNs() + STALE_MARK_CHECK_INTERVAL_NS;
+            subscribers.forEach(subscriber -> subscriber.checkStaleMarks(simulation.getNowNs()));
+        }
+    }
+
     private boolean isPollDue() {
+        checkStaleMarksIfDue();
         boolean due = simulation.getNowNs() >= nextPollNs;
         if (due) {
             nextPollNs = simulation.getNowNs() + POLL_INTERVAL_NS;

@@ -1,5 +1,7 @@
 package com.wakefield.wex.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.MemoryHistory;
 import com.wakefield.wex.client.feed.Book;
@@ -13,12 +15,20 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the production {@link FeedClient} with a random subscription, and records each book that it shows. */
 final class Subscriber extends SupervisedProcess {
+    /** The catch-up limit, and as much again for a path with several faults. */
+    private static final long MAX_UNMARKED_LAG_NS = SECONDS.toNanos(2);
+
+    private record OldBook(long sequence, long sinceNs) {}
+
+    private final Map<Listing, OldBook> oldBooks = new HashMap<>();
     private final SimulatedCluster cluster;
     private final int index;
     private final List<MemoryHistory> histories = new ArrayList<>();
@@ -52,6 +62,29 @@ final class Subscriber extends SupervisedProcess {
             Book book = findBook(symbol);
             return book != null && !book.isStale() && book.getSequence() == expected.getSymbolSequence(symbol);
         });
+    }
+
+    /** Fails if a book has been behind the saved entries for too long, with neither an update nor a stale mark. */
+    void checkStaleMarks(long nowNs) {
+        for (Listing listing : listings) {
+            long symbol = Symbols.encode(listing.symbol());
+            Book book = findBook(symbol);
+            long savedSequence =
+                    cluster.getMonitor(listing.partition()).getExpectedResults().getSymbolSequence(symbol);
+            OldBook old = oldBooks.get(listing);
+            if (book == null
+                    || book.isStale()
+                    || book.getSequence() >= savedSequence
+                    || !isRunning()
+                    || getProcess().isPaused()) {
+                oldBooks.remove(listing);
+            } else if (old == null || old.sequence() != book.getSequence()) {
+                oldBooks.put(listing, new OldBook(book.getSequence(), nowNs));
+            } else if (nowNs - old.sinceNs() > MAX_UNMARKED_LAG_NS) {
+                throw new AssertionError(
+                        getName() + " shows " + book + " as current, but the saved sequence is " + savedSequence);
+            }
+        }
     }
 
     @Override
