@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The periods in which a journal shows that its partition had no primary. The last entries before such a period may be
@@ -14,16 +15,26 @@ final class PartitionOutages {
     /** A shorter gap is an ordinary failover, which a feed must absorb within its catch-up limit. */
     private static final long MIN_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A primary that wakes from a pause can write entries for this long, before it notices that it has no backup. */
+    private static final long MAX_STEP_DOWN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final List<Outage> outages = new ArrayList<>();
     private long lastEpoch = Long.MAX_VALUE;
     private long lastTimestampNs;
     private long previousEpochEndNs;
+    private @Nullable Outage lastGapInEpoch;
     private boolean followsElection;
 
     void onEntry(LogRecord entry) {
         boolean startsEpoch = entry.getEpoch() > lastEpoch;
         if (startsEpoch) {
-            previousEpochEndNs = lastTimestampNs;
+            previousEpochEndNs =
+                    lastGapInEpoch != null && lastTimestampNs - lastGapInEpoch.endNs() <= MAX_STEP_DOWN_DELAY_NS
+                            ? lastGapInEpoch.startNs()
+                            : lastTimestampNs;
+            lastGapInEpoch = null;
+        } else if (entry.getEpoch() == lastEpoch && entry.getTimestampNs() - lastTimestampNs >= MIN_DURATION_NS) {
+            lastGapInEpoch = new Outage(lastTimestampNs, entry.getTimestampNs());
         }
         // A primary that had to wait for a backup writes a second empty entry once its first one is saved.
         boolean endsOutage = startsEpoch || (followsElection && entry.getPayloadLength() == 0);

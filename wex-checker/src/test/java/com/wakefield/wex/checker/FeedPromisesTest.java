@@ -12,6 +12,7 @@ import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -195,6 +196,28 @@ class FeedPromisesTest {
     }
 
     @Test
+    void shouldCountAPauseAsAnOutageIfThePrimaryWroteAnEntryBeforeItSteppedDown() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_000);
+
+        assertViolates(checkWithInputs(
+                Input.createEmpty(1, 7_950 * MILLISECOND_NS), Input.createEmpty(2, 8_000 * MILLISECOND_NS)));
+    }
+
+    @Test
+    void shouldKeepTheDeadlineIfThePrimaryWorkedAgainBeforeTheElection() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_000);
+
+        assertViolates(
+                checkWithInputs(
+                        Input.createEmpty(1, 7_500 * MILLISECOND_NS),
+                        Input.createEmpty(1, 7_950 * MILLISECOND_NS),
+                        Input.createEmpty(2, 8_000 * MILLISECOND_NS)),
+                Promise.FEED_CATCH_UP);
+    }
+
+    @Test
     void shouldKeepTheDeadlineDuringAnOrdinaryFailover() {
         pauseReading(0, 10);
         receiveBook(3, digestAfterTrade, 1_011);
@@ -225,10 +248,14 @@ class FeedPromisesTest {
 
     /** Checks against journals in which empty entries follow the trade, which is in epoch 1 at time 0. */
     private CheckResult checkWithNextEntries(long epoch, long... timesMs) {
+        return checkWithInputs(LongStream.of(timesMs)
+                .mapToObj(timeMs -> Input.createEmpty(epoch, timeMs * MILLISECOND_NS))
+                .toArray(Input[]::new));
+    }
+
+    private CheckResult checkWithInputs(Input... inputs) {
         List<Input> journal = run.copyJournal();
-        for (long timeMs : timesMs) {
-            journal.add(Input.createEmpty(epoch, timeMs * MILLISECOND_NS));
-        }
+        journal.addAll(List.of(inputs));
         return Checker.check(
                 run.finishHistories(), ScriptedRun.createReplicas(List.of(journal, journal, journal)), Runnable::run);
     }
