@@ -159,8 +159,7 @@ public final class LoadRun implements AutoCloseable {
         }
     }
 
-    private void monitorRun() throws InterruptedException {
-        FeedSummary feed;
+    private void monitorRun() throws IOException, InterruptedException {
         try (traffic;
                 senders;
                 SubscriberLoad feedLoad = subscribers) {
@@ -171,9 +170,13 @@ public final class LoadRun implements AutoCloseable {
                 feedLoad.markPeakEnd();
             }
             monitorUntil(() -> senders.hasFinishedReceiving() && hasFinishedSending());
-            feed = feedLoad == null || closed ? null : feedLoad.finish();
+            if (feedLoad != null && !closed) {
+                feedLoad.finish();
+            }
         }
         if (!closed) {
+            FeedSummary feed =
+                    subscribers == null ? null : subscribers.summarizeRun(HistoryFile.findAll(options.output));
             Measurements measurements = statistics.finish(getElapsedNs(), generator, feed);
             measurements.write(options.output);
             summary = LoadSummary.of(measurements);

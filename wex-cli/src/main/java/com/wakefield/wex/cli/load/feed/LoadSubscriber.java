@@ -110,7 +110,7 @@ final class LoadSubscriber implements FeedListener {
             thread.onSubscriberConnected();
         }
         if (previousSequence < book.getSequence() && changedSinceNs != 0) {
-            measureLag(changedSinceNs);
+            measureLag(book.getSymbol(), previousSequence, changedSinceNs);
         }
     }
 
@@ -130,13 +130,14 @@ final class LoadSubscriber implements FeedListener {
         thread.onConnectionError(reason, "relay " + server + ": " + message);
     }
 
-    private void measureLag(long changedSinceNs) {
+    private void measureLag(long symbol, long previousSequence, long changedSinceNs) {
         long wallClockNs = loop.getClock().getWallClockNs();
         if (thread.isInPeak()) {
             statistics.stalenessUs.recordValue(NANOSECONDS.toMicros(Math.max(0, wallClockNs - changedSinceNs)));
         }
         if (changedSinceNs < catchUpStartNs) {
-            statistics.maxCatchUpNs = Math.max(statistics.maxCatchUpNs, wallClockNs - catchUpStartNs - allowanceNs);
+            statistics.recordCatchUp(
+                    symbol, previousSequence, catchUpStartNs, wallClockNs - catchUpStartNs - allowanceNs);
         }
     }
 

@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.load.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
@@ -29,6 +30,7 @@ public final class SubscriberLoad implements AutoCloseable {
 
     private final List<SubscriberThread> threads = new ArrayList<>();
     private boolean peakEnded;
+    private long loadEndNs;
 
     private SubscriberLoad() {}
 
@@ -83,25 +85,29 @@ public final class SubscriberLoad implements AutoCloseable {
         }
     }
 
-    /**
-     * Lets the subscribers catch up, disconnects them and sums their measures. Call this after the last order's answer.
-     */
-    public FeedSummary finish() throws InterruptedException {
+    /** Lets the subscribers catch up, and disconnects them. Call this after the last order's answer. */
+    public void finish() throws InterruptedException {
         markPeakEnd();
-        long loadEndNs = new SystemClock().getWallClockNs();
+        loadEndNs = new SystemClock().getWallClockNs();
         long allowanceNs = 0;
         for (SubscriberThread thread : threads) {
             allowanceNs = Math.max(allowanceNs, thread.markLoadEnd());
         }
         NANOSECONDS.sleep(FINAL_CATCH_UP_NS + allowanceNs);
         close();
+    }
+
+    /** Sums the measures. Call this after {@link #finish}, once all of the run's {@code histories} are complete. */
+    public FeedSummary summarizeRun(List<? extends History> histories) {
+        FeedStatistics.resolveLateUpdates(
+                threads.stream().map(SubscriberThread::getStatistics).toList(), histories);
         Map<SubscriberGroup, FeedStatistics> statisticsByGroup = new LinkedHashMap<>();
         for (SubscriberThread thread : threads) {
             statisticsByGroup
                     .computeIfAbsent(thread.getGroup(), group -> new FeedStatistics())
                     .add(thread.getStatistics());
         }
-        return FeedSummary.of(statisticsByGroup, countLaggingBooks(loadEndNs));
+        return FeedSummary.of(statisticsByGroup, countLaggingBooks());
     }
 
     @Override
@@ -111,7 +117,7 @@ public final class SubscriberLoad implements AutoCloseable {
     }
 
     // Ignores events after loadEndNs, which other clients of the cluster may still be causing.
-    private long countLaggingBooks(long loadEndNs) {
+    private long countLaggingBooks() {
         List<Book> books = threads.stream().flatMap(SubscriberThread::getBooks).toList();
         Map<Long, Long> newestSequences = books.stream()
                 .filter(book -> book.getTimestampNs() <= loadEndNs)
