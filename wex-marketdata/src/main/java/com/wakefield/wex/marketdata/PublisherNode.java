@@ -41,6 +41,12 @@ public final class PublisherNode implements ManagedNode {
     private int recoveryNumber;
 
     public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
+        this(loop, disk, List.of(), cluster, node);
+    }
+
+    /** {@code earlierDirectories} may hold this publisher's files of earlier trading days. */
+    public PublisherNode(
+            EventLoop loop, Disk disk, List<Disk> earlierDirectories, ClusterConfig cluster, NodeConfig node) {
         this.loop = loop;
         List<Listing> listings = cluster.listings().stream()
                 .filter(listing -> listing.partition() == node.partition())
@@ -53,6 +59,9 @@ public final class PublisherNode implements ManagedNode {
         books = new PublisherBooks(loop, engine, listings, cluster.settings().feedIntervalMs());
         itchFeed = new ItchFeed(
                 loop, disk, cluster, node, engine, checkpoint.header().itch(), new ItchStorageListener());
+        itchFeed.servePreviousSession(earlierDirectories.stream()
+                .map(loop.getIoScheduler()::createPacedDisk)
+                .toList());
         checkpointer = new Checkpointer(loop, disk, cluster, node, checkpoint, itchFeed, failures);
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
         readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);

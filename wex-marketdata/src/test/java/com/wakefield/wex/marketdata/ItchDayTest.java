@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolVersion;
@@ -77,6 +78,44 @@ class ItchDayTest {
         assertThat(slow.getMessages()).isEqualTo(reader.getMessages());
         assertThat(slow.packets).last().isEqualTo("Z");
         assertThat(publisher.hasFinishedDay()).isTrue();
+    }
+
+    @Test
+    void shouldServeTheRestOfAnEndedSessionOnTheNextDay() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        feed.tradeFor(3_000);
+        appendInputs(CLOSE, END_OF_DAY);
+        feed.runFor(100);
+        feed.getProcess(PUBLISHER).crash();
+        SimulatedProcess process = feed.simulation.startProcess(PUBLISHER);
+        ClusterDay day = feed.cluster.day();
+        PublisherNode nextPublisher = new PublisherNode(
+                process.getLoop(),
+                process.getHost().getDisk("next-day"),
+                List.of(feed.getDisk(PUBLISHER)),
+                feed.cluster.withDay(new ClusterDay(day.clusterId(), day.dayCounter() + 1, day.tradingDay() + 1)),
+                feed.getConfig(PUBLISHER));
+        process.addExitHook(nextPublisher::close);
+
+        SoupReader late =
+                new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  270108P000%20d".formatted(101));
+        feed.runFor(500);
+
+        assertThat(late.packets.get(0)).startsWith("A270108P000").endsWith(" 101");
+        assertThat(late.getMessages())
+                .isEqualTo(reader.getMessages().stream().skip(100).toList());
+        assertThat(late.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldNotCountItsOwnPauseAsAReadersSilence() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        feed.getProcess(PUBLISHER).pause();
+        feed.runFor(20_000);
+        feed.getProcess(PUBLISHER).resume();
+        feed.runFor(100);
+
+        assertThat(reader.packets).noneMatch(packet -> packet.contains("no heartbeat"));
     }
 
     @Test

@@ -23,7 +23,7 @@ public final class ItchCheckpoint {
 
     public static ItchCheckpoint read(DataInput input) throws IOException {
         return new ItchCheckpoint(
-                new ItchLog.Position(input.readLong(), input.readLong(), input.readInt()),
+                ItchLog.Position.read(input),
                 new DayState(
                         DayState.Phase.valueOf(input.readUTF()),
                         input.readBoolean(),
@@ -32,9 +32,7 @@ public final class ItchCheckpoint {
     }
 
     public void write(DataOutput output) throws IOException {
-        output.writeLong(position.blockCount());
-        output.writeLong(position.nextSequence());
-        output.writeInt(position.checksum());
+        position.write(output);
         output.writeUTF(dayState.phase().name());
         output.writeBoolean(dayState.isFirstVersion());
         output.writeInt(dayState.utcOffsets().offsetSeconds());

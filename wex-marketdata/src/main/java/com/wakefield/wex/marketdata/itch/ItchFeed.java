@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ public final class ItchFeed implements AutoCloseable {
     private static final int MAX_GLIMPSE_READERS = 10;
 
     private final MatchingEngine engine;
+    private final Disk disk;
+    private final ItchBlocks format;
     private final ItchLog log;
     private final ItchEncoder encoder;
     private final DayAnnouncer announcer;
@@ -36,6 +39,8 @@ public final class ItchFeed implements AutoCloseable {
     private final SoupServer glimpseServer;
     private final InputHandler controlInputListener = this::onControlInput;
     private boolean current;
+    private boolean hasEnded;
+    private boolean isEndRecorded;
 
     /** Receives the events of the feed's file. */
     public interface StorageListener {
@@ -59,7 +64,8 @@ public final class ItchFeed implements AutoCloseable {
             ItchCheckpoint start,
             StorageListener listener) {
         this.engine = engine;
-        ItchBlocks format = new ItchBlocks(cluster.day(), node.partition());
+        this.disk = disk;
+        this.format = new ItchBlocks(cluster.day(), node.partition());
         this.log = new ItchLog(loop, disk, node.name(), format, start.getPosition(), listener);
         this.encoder = new ItchEncoder(engine.getBooks(), log);
         this.announcer = new DayAnnouncer(engine, encoder, start);
@@ -70,12 +76,21 @@ public final class ItchFeed implements AutoCloseable {
         loop.addAgent(itchServer);
         loop.addAgent(glimpseServer);
         engine.setBookListener(new BookChanges());
-        endSessionIfDue();
     }
 
     /** Returns whether a publisher has already run on {@code disk} during this trading day. */
     public static boolean hasLog(Disk disk) {
         return disk.exists(ItchLog.FILE_NAME);
+    }
+
+    /** Also serves the latest earlier session that has ended in one of {@code directories}. This blocks. */
+    public void servePreviousSession(List<Disk> directories) {
+        directories.stream()
+                .flatMap(directory -> EndedSession.readFile(directory).stream())
+                .filter(session -> session.precedes(format))
+                .max(Comparator.comparingInt(session -> session.format().day().dayCounter()))
+                .ifPresent(session -> itchServer.addEndedSession(
+                        session.name(), sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)));
     }
 
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
@@ -87,6 +102,7 @@ public final class ItchFeed implements AutoCloseable {
     /** Sets whether the matcher is at the end of the journal. Logins wait while it is not. */
     public void setCurrent(boolean current) {
         this.current = current;
+        endSessionIfDue();
     }
 
     /** Makes the readers move to another publisher, because ITCH cannot mark data as stale. An ended day has none. */
@@ -96,9 +112,9 @@ public final class ItchFeed implements AutoCloseable {
         }
     }
 
-    /** Returns whether the day has ended, and a reader has yet to reach End of Session and disconnect. */
+    /** Returns whether the day has ended, and its end is not yet stored or a reader has yet to disconnect. */
     public boolean isSendingEndOfDay() {
-        return announcer.getState().hasEnded() && itchServer.hasReaders();
+        return announcer.getState().hasEnded() && (itchServer.hasReaders() || !isEndRecorded);
     }
 
     /** Replaces the ITCH accounts, and disconnects the readers whose account is not among them. */
@@ -141,8 +157,14 @@ public final class ItchFeed implements AutoCloseable {
     }
 
     private void endSessionIfDue() {
-        if (announcer.getState().hasEnded()) {
+        if (announcer.getState().hasEnded() && !hasEnded) {
+            hasEnded = true;
             log.endSession();
+            ItchLog.Position end = log.flush();
+            log.sync(() -> log.getReadWorker()
+                    .execute(
+                            new EndedSession(disk, format, itchServer.getSessionName(), end)::writeFile,
+                            () -> isEndRecorded = true));
         }
     }
 

@@ -8,6 +8,9 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,16 @@ final class ItchLog implements PacketSink, AutoCloseable {
     /** A block boundary. {@code checksum} is that of the block before it. */
     record Position(long blockCount, long nextSequence, int checksum) {
         static final Position START = new Position(0, 1, 0);
+
+        static Position read(DataInput input) throws IOException {
+            return new Position(input.readLong(), input.readLong(), input.readInt());
+        }
+
+        void write(DataOutput output) throws IOException {
+            output.writeLong(blockCount);
+            output.writeLong(nextSequence);
+            output.writeInt(checksum);
+        }
     }
 
     private record Block(ByteBuffer bytes, ByteBuffer view) {}
@@ -97,6 +110,10 @@ final class ItchLog implements PacketSink, AutoCloseable {
     /** Returns whether the disk is so far behind that the caller should stop appending. */
     boolean isBacklogged() {
         return sealedBlockCount - writtenBlockCount >= MAX_UNWRITTEN_BLOCK_COUNT;
+    }
+
+    Worker getReadWorker() {
+        return readWorker;
     }
 
     /** Notes that no packet will follow. */

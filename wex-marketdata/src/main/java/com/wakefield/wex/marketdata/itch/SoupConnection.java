@@ -38,7 +38,6 @@ final class SoupConnection implements ByteConnection.Handler {
             + SoupPackets.SESSION_LENGTH
             + SoupPackets.SEQUENCE_LENGTH;
 
-    private final EventLoop loop;
     private final SoupServer server;
     private final ByteConnection connection;
     private final Timer checkTimer;
@@ -46,14 +45,19 @@ final class SoupConnection implements ByteConnection.Handler {
     private @Nullable PacketCursor cursor;
     private @Nullable Account account;
     private Quota.@Nullable Lease lease;
+    private SoupServer.@Nullable CursorFactory cursorFactory;
+    private String sessionName = "";
     private long requestedSequence;
-    private long deadlineNs;
+
+    /** Falls with each check instead of with time, so that a pause of this process is not the reader's silence. */
+    private long remainingTimeoutNs;
+
     private boolean isBehind;
     private boolean sentSinceCheck;
     private boolean sentEndOfSession;
 
     SoupConnection(EventLoop loop, Socket socket, SoupServer server) {
-        this.loop = loop;
+
         this.server = server;
         this.connection = new ByteConnection(socket, this);
         this.checkTimer = loop.createTimer(this::checkTimeouts);
@@ -88,6 +92,10 @@ final class SoupConnection implements ByteConnection.Handler {
     /** Returns the account of a reader that has logged in. */
     Account getAccount() {
         return requireNonNull(account);
+    }
+
+    String getSessionName() {
+        return sessionName;
     }
 
     void disconnect(String cause) {
@@ -146,10 +154,12 @@ final class SoupConnection implements ByteConnection.Handler {
         String password = SoupPackets.readText(login, SoupPackets.PASSWORD_LENGTH);
         String session = SoupPackets.readText(login, SoupPackets.SESSION_LENGTH);
         String sequence = SoupPackets.readText(login, SoupPackets.SEQUENCE_LENGTH);
+        sessionName = session.isEmpty() ? server.getSessionName() : session;
+        cursorFactory = server.findCursorFactory(sessionName);
         Account loginAccount = server.findAccount(username, password);
         if (loginAccount == null) {
             rejectLogin(SoupPackets.REJECT_NOT_AUTHORIZED, "unknown username or wrong password");
-        } else if (!session.isEmpty() && !session.equals(server.getSessionName())) {
+        } else if (cursorFactory == null) {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + server.getSessionName());
         } else if (!sequence.matches("0*\\d{0,18}")) {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the sequence number must be 1 to 18 digits");
@@ -185,12 +195,11 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     private void tryAcceptLogin() {
-        cursor = server.getCursorFactory().tryOpenCursor(requestedSequence);
+        cursor = requireNonNull(cursorFactory).tryOpenCursor(requestedSequence);
         if (cursor != null) {
             sequenceTimer.cancel();
             appendPacket(
-                    SoupPackets.LOGIN_ACCEPTED,
-                    server.getSessionName() + SoupPackets.formatSequence(cursor.getFirstSequence()));
+                    SoupPackets.LOGIN_ACCEPTED, sessionName + SoupPackets.formatSequence(cursor.getFirstSequence()));
             setDeadline(IDLE_TIMEOUT_NS);
         }
     }
@@ -207,11 +216,12 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     private void setDeadline(long timeoutNs) {
-        deadlineNs = loop.getClock().getMonotonicNs() + timeoutNs;
+        remainingTimeoutNs = timeoutNs;
     }
 
     private void checkTimeouts() {
-        if (loop.getNowNs() < deadlineNs) {
+        remainingTimeoutNs -= CHECK_INTERVAL_NS;
+        if (remainingTimeoutNs >= 0) {
             if (cursor != null && !sentSinceCheck && !sentEndOfSession && connection.getPendingBytes() == 0) {
                 appendPacket(SoupPackets.SERVER_HEARTBEAT, "");
                 connection.flush();

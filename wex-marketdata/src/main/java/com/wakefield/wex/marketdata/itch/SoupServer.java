@@ -16,11 +16,13 @@ import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one SoupBinTCP session on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
+/** Serves SoupBinTCP sessions on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
 final class SoupServer implements Agent {
 
     private static final String SESSION_LETTERS = "PQRSTUVWXYZABCDEFGHIJKLMNO";
@@ -32,6 +34,7 @@ final class SoupServer implements Agent {
     private final int partition;
     private final Quota readerQuota;
     private final CursorFactory cursorFactory;
+    private final Map<String, CursorFactory> endedSessionsByName = new HashMap<>();
     private final Network.Listener listener;
     /** In the order of their next turn. */
     private final ArrayDeque<SoupConnection> readers = new ArrayDeque<>();
@@ -105,8 +108,13 @@ final class SoupServer implements Agent {
         return readerQuota;
     }
 
-    CursorFactory getCursorFactory() {
-        return cursorFactory;
+    void addEndedSession(String name, CursorFactory factory) {
+        endedSessionsByName.put(name, factory);
+    }
+
+    @Nullable
+    CursorFactory findCursorFactory(String sessionName) {
+        return sessionName.equals(getSessionName()) ? cursorFactory : endedSessionsByName.get(sessionName);
     }
 
     /** Returns the account with a login's credentials, ignoring case as SoupBinTCP requires, or null. */
@@ -144,8 +152,11 @@ final class SoupServer implements Agent {
         drain.disconnectClients(readers, SoupConnection::disconnect);
     }
 
+    /** Disconnects the readers of this day's session. */
     void disconnectAll(String cause) {
-        List.copyOf(readers).forEach(connection -> connection.disconnect(cause));
+        List.copyOf(readers).stream()
+                .filter(reader -> !endedSessionsByName.containsKey(reader.getSessionName()))
+                .forEach(connection -> connection.disconnect(cause));
     }
 
     private static byte[] normalizePassword(String password) {

@@ -1,0 +1,150 @@
+package com.wakefield.wex.marketdata.itch;
+
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.transport.ChecksummedFiles;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.Worker;
+import java.io.DataInput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The complete ITCH log of the previous trading day. A reader whose publisher failed during the change of day has no
+ * other source of that day's last messages.
+ */
+record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position end) {
+    private static final String FILE_NAME = "itch-end";
+    private static final int FORMAT_VERSION = 1;
+    private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
+    private static final Logger LOG = LoggerFactory.getLogger(EndedSession.class);
+
+    /** Returns the session that has ended on {@code disk}, if any. This blocks. */
+    static Optional<EndedSession> readFile(Disk disk) {
+        try {
+            return disk.exists(FILE_NAME)
+                    ? ChecksummedFiles.read(disk, FILE_NAME, input -> read(disk, input))
+                    : Optional.empty();
+        } catch (UncheckedIOException e) {
+            LOG.warn("cannot read {} in {}: {}", FILE_NAME, disk, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** Records the end of the log, which must be durable. This blocks. */
+    void writeFile() {
+        ChecksummedFiles.write(disk, FILE_NAME, output -> {
+            output.writeInt(FORMAT_VERSION);
+            output.writeLong(format.day().clusterId());
+            output.writeInt(format.day().dayCounter());
+            output.writeInt(format.day().tradingDay());
+            output.writeInt(format.partition());
+            output.writeUTF(name);
+            end.write(output);
+        });
+        disk.syncDirectory();
+    }
+
+    boolean precedes(ItchBlocks next) {
+        return format.partition() == next.partition() && format.day().precedes(next.day());
+    }
+
+    /** Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file. */
+    @Nullable
+    PacketCursor tryOpenCursor(Worker worker, long requestedSequence) {
+        long sequence = requestedSequence == 0 ? end.nextSequence() : requestedSequence;
+        return sequence > end.nextSequence() ? null : new Cursor(worker, sequence);
+    }
+
+    private static EndedSession read(Disk disk, DataInput input) throws IOException {
+        int version = input.readInt();
+        if (version != FORMAT_VERSION) {
+            throw new IOException("its format version is " + version + ", expected " + FORMAT_VERSION);
+        }
+        ClusterDay day = new ClusterDay(input.readLong(), input.readInt(), input.readInt());
+        return new EndedSession(
+                disk, new ItchBlocks(day, input.readInt()), input.readUTF(), ItchLog.Position.read(input));
+    }
+
+    private final class Cursor implements PacketCursor {
+        private final Worker worker;
+        private final long firstSequence;
+        private ItchFileReader.Chunk chunk;
+        private ByteBuffer loadedPackets = NO_PACKETS;
+        private boolean isLoading;
+        private boolean hasFailed;
+
+        // Only the worker uses these.
+        private @Nullable DiskFile file;
+        private @Nullable ItchFileReader fileReader;
+
+        Cursor(Worker worker, long firstSequence) {
+            this.worker = worker;
+            this.firstSequence = firstSequence;
+            this.chunk = new ItchFileReader.Chunk(NO_PACKETS, 0, firstSequence);
+        }
+
+        @Override
+        public long getFirstSequence() {
+            return firstSequence;
+        }
+
+        @Override
+        public ByteBuffer readBytes() {
+            if (hasFailed) {
+                throw new UnavailableException("this publisher cannot read the messages of session " + name);
+            }
+            if (!loadedPackets.hasRemaining() && hasBacklog()) {
+                startLoading();
+            }
+            ByteBuffer packets = loadedPackets;
+            loadedPackets = NO_PACKETS;
+            return packets;
+        }
+
+        @Override
+        public boolean hasBacklog() {
+            return !isLoading && !isAtEndOfSession();
+        }
+
+        @Override
+        public boolean isAtEndOfSession() {
+            return chunk.nextSequence() == end.nextSequence() && !loadedPackets.hasRemaining();
+        }
+
+        @Override
+        public void close() {
+            worker.execute(() -> CloseHelper.quietClose(file), () -> {});
+        }
+
+        private void startLoading() {
+            isLoading = true;
+            ItchFileReader.Chunk previous = chunk;
+            worker.submit(() -> loadChunk(previous), this::onChunkLoaded, failure -> hasFailed = true);
+        }
+
+        private ItchFileReader.Chunk loadChunk(ItchFileReader.Chunk previous) {
+            long blockIndex = previous.nextBlockIndex();
+            if (fileReader == null) {
+                file = disk.openReadOnly(ItchLog.FILE_NAME)
+                        .orElseThrow(() -> new UncheckedIOException(new NoSuchFileException(ItchLog.FILE_NAME)));
+                fileReader = new ItchFileReader(file, format);
+                blockIndex = fileReader.findBlock(firstSequence, end.blockCount());
+            }
+            return fileReader.readChunk(previous.nextSequence(), blockIndex, end.blockCount());
+        }
+
+        private void onChunkLoaded(ItchFileReader.Chunk loaded) {
+            isLoading = false;
+            chunk = loaded;
+            loadedPackets = loaded.packets();
+        }
+    }
+}
