@@ -43,6 +43,13 @@ final class MemberConnections {
         return connections.size();
     }
 
+    /** Leaves out the connections of FIX gateways, which outlast their members'. */
+    long getNativeCount() {
+        return connections.stream()
+                .filter(connection -> !connection.getAccount().protocol().isFix())
+                .count();
+    }
+
     /** Always admits {@code added}: the older connections of its account may be those of a host that has failed. */
     void add(MemberConnection added) {
         List<MemberConnection> accountConnections = getAccountConnections(added);
