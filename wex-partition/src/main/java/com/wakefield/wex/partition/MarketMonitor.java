@@ -11,13 +11,25 @@ import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Shows a partition's market to monitoring: its status and halts as metrics, and operators' commands as events. */
 final class MarketMonitor {
-    /** The commands whose arguments every subscriber learns anyway. The others concern a member or an operator. */
-    private static final Set<String> PUBLIC_COMMANDS =
-            Set.of("open", "close", "halt", "resume", "next-day", "list-symbol", "rename-symbol", "delist-symbol");
+    /** By command, the number of leading arguments that every subscriber learns anyway. */
+    private static final Map<String, Integer> PUBLIC_ARGUMENT_COUNTS = Map.of(
+            "halt",
+            Integer.MAX_VALUE,
+            "resume",
+            Integer.MAX_VALUE,
+            "next-day",
+            1,
+            "list-symbol",
+            1,
+            "rename-symbol",
+            2,
+            "delist-symbol",
+            1);
 
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
@@ -59,13 +71,16 @@ final class MarketMonitor {
         }
     }
 
-    /** The commands that a primary journals by itself at the start of a day have no operator. */
     /** The console needs no login, so it must not show a member's orders, limits or kill switch. */
     static String redactArguments(String commandText) {
-        String commandName = commandText.split(" ", 2)[0];
-        return PUBLIC_COMMANDS.contains(commandName) ? commandText : commandName;
+        List<String> words = List.of(commandText.split(" ", -1));
+        return words.stream()
+                .limit(1L + PUBLIC_ARGUMENT_COUNTS.getOrDefault(words.get(0), 0))
+                .takeWhile(word -> !word.startsWith("-") || word.equals("--market"))
+                .collect(Collectors.joining(" "));
     }
 
+    /** The commands that a primary journals by itself at the start of a day have no operator. */
     private void recordCommand(AuditRecord command) {
         if (!command.operator().isEmpty()) {
             loop.getEventRecorder()
