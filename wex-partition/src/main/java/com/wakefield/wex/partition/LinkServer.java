@@ -129,10 +129,10 @@ final class LinkServer implements Acceptor {
         return new LinkHandler();
     }
 
-    /** Publishers take this as proof that they are current, which a backup without a primary cannot give. */
+    /** Publishers take this as proof that they are current, which a replica that is cut off cannot give. */
     private void sendSavedPosition(Connection connection) {
         ReplicaRole role = replica.getServingRole();
-        if (role == ReplicaRole.PRIMARY
+        if ((role == ReplicaRole.PRIMARY && replica.hasBackup())
                 || (role == ReplicaRole.BACKUP && replica.findPrimaryPeerIndex().isPresent())) {
             connection.append(positionEncoder).savedPosition(replica.getSavedPosition());
         }
