@@ -98,6 +98,11 @@
   <!-- The payload has two bits per partition, least significant first: this gateway reaches it; one that it asks does. -->
   <sbe:message name="ReachabilityReply" id="65" sinceVersion="2" description="Whose primaries the gateway reaches."/>
 
+  <sbe:message name="ReportsSkipped" id="68" sinceVersion="3"
+    description="From a replica: until the session's next SessionStatus, live reports may be missing.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">
     <field name="loginToken" id="1" type="int64"/>
     <field name="connected" id="2" type="BooleanType"/>

@@ -12,16 +12,19 @@ import java.util.function.BiConsumer;
 /** The report streams of one login, and where each of them starts. */
 final class LoginStreams {
     private final MemberConnection member;
+    private final int partitionCount;
     private final List<RoutedStream> streams = new ArrayList<>();
 
     /** By stream, the last report that is known to precede LoginAccepted, if the member asks to skip those. */
     private final Map<ReportStream, Long> skippedSequences = new HashMap<>();
 
+    private final Map<PartitionClient, ReportMerger> mergers = new HashMap<>();
     private boolean skipsReports;
 
     private record RoutedStream(ReportRouter router, ReportStream stream) {}
 
-    LoginStreams(MemberConnection member, ReplayStart replayStart) {
+    LoginStreams(MemberConnection member, ReplayStart replayStart, int partitionCount) {
+        this.partitionCount = partitionCount;
         this.member = member;
         this.skipsReports = replayStart == ReplayStart.LOGIN;
     }
@@ -37,6 +40,12 @@ final class LoginStreams {
             }
             statusHandler.accept(stream, status);
         });
+        List<Integer> sessions = member.getReadableSessions();
+        if (sessions.size() > 1 && sessions.contains(session)) {
+            added.setMergerInput(mergers.computeIfAbsent(
+                            partition, unused -> new ReportMerger(output, sessions.size() * partitionCount))
+                    .addInput(this::resumeStreams));
+        }
         streams.add(new RoutedStream(partition.getReportRouter(), added));
         partition.getReportRouter().addStream(added);
         return added;
@@ -74,6 +83,14 @@ final class LoginStreams {
                 .filter(routed -> routed.router() == partition.getReportRouter()
                         && !routed.stream().isOpen())
                 .forEach(routed -> routed.router().requestStatus(routed.stream()));
+    }
+
+    long getHeldBytes() {
+        return mergers.isEmpty()
+                ? 0
+                : streams.stream()
+                        .mapToLong(routed -> routed.stream().getHeldBytes())
+                        .sum();
     }
 
     void resumeStreams() {

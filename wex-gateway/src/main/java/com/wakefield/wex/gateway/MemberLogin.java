@@ -74,7 +74,7 @@ final class MemberLogin {
                 account.session(), login.loginNumber(), loop.getRandom().nextLong(1, Long.MAX_VALUE), login.clientId());
         this.gracePeriodMs = gracePeriodMs;
         this.startNs = loop.getNowNs();
-        this.streams = new LoginStreams(member, login.replayStart());
+        this.streams = new LoginStreams(member, login.replayStart(), partitions.size());
         this.output = new MemberOutput(loop, member.getConnection(), id.session(), meter, streams::resumeStreams);
         this.routes = new SessionRoute[partitions.size()];
         this.resumeChecks = new ResumeCheck[partitions.size()];
@@ -103,7 +103,7 @@ final class MemberLogin {
     }
 
     long getHeldBytes() {
-        long heldBytes = 0;
+        long heldBytes = streams.getHeldBytes();
         for (SessionRoute route : routes) {
             heldBytes += route.getPendingBytes();
         }

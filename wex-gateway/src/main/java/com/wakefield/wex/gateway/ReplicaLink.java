@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StallStatusDecoder;
 import com.wakefield.wex.transport.Connection;
@@ -198,6 +199,10 @@ final class ReplicaLink implements ConnectionHandler {
             }
             case SessionStatusDecoder.TEMPLATE_ID ->
                 listener.getReportRouter().onSessionStatus(this, frame.decode(sessionStatusDecoder));
+            case ReportsSkippedDecoder.TEMPLATE_ID ->
+                listener.getReportRouter()
+                        .onReportsSkipped(
+                                this, frame.decode(new ReportsSkippedDecoder()).session());
             case StallStatusDecoder.TEMPLATE_ID -> {
                 stalled = Booleans.decode(frame.decode(new StallStatusDecoder()).stalled());
                 listener.onStallChange();

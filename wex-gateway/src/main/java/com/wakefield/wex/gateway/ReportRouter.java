@@ -126,9 +126,20 @@ final class ReportRouter {
         Subscription subscription = subscriptionsBySession.get(report.session());
         if (subscription != null) {
             for (ReportStream stream : subscription.streams) {
-                if (!stream.offer(frame, report.reportSequence())) {
+                boolean isDone = stream.offer(frame, report.reportSequence());
+                stream.onLinkProgress(source.getConnection(), report.reportSequence(), false);
+                if (!isDone) {
                     requestReplays(source, subscription);
                 }
+            }
+        }
+    }
+
+    void onReportsSkipped(ReplicaLink source, int session) {
+        Subscription subscription = subscriptionsBySession.get(session);
+        if (subscription != null) {
+            for (ReportStream stream : subscription.streams) {
+                stream.onReportsSkipped(source.getConnection());
             }
         }
     }
@@ -143,6 +154,7 @@ final class ReportRouter {
         }
         for (ReportStream stream : subscription.streams) {
             stream.onStatus(status);
+            stream.onLinkProgress(source.getConnection(), status.lastReportSequence(), true);
         }
         requestReplaysFromAllSources(subscription);
     }

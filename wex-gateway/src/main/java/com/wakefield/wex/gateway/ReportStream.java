@@ -5,8 +5,10 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.transport.Connection;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One member connection's position in the reports of one session in one partition. */
 final class ReportStream {
@@ -20,11 +22,21 @@ final class ReportStream {
     private LongConsumer announcer = firstSequence -> {};
     private long lastKnownSequence;
     private boolean needsNewerStatus;
+    private ReportMerger.@Nullable Input mergerInput;
 
     ReportStream(MemberOutput output, int session, BiConsumer<ReportStream, SessionStatusDecoder> statusHandler) {
         this.output = output;
         this.session = session;
         this.statusHandler = statusHandler;
+    }
+
+    /** Makes the reports pass through {@code input}. Call this before the stream is routed. */
+    void setMergerInput(ReportMerger.Input input) {
+        mergerInput = input;
+    }
+
+    long getHeldBytes() {
+        return mergerInput == null ? 0 : mergerInput.getHeldBytes();
     }
 
     int getSession() {
@@ -40,6 +52,9 @@ final class ReportStream {
         this.announcer = announcer;
         nextSequence = firstSequence;
         announcer.accept(firstSequence);
+        if (mergerInput != null) {
+            mergerInput.open(firstSequence);
+        }
     }
 
     void disconnectMember(String cause) {
@@ -52,7 +67,7 @@ final class ReportStream {
     }
 
     boolean needsReplay() {
-        return needsNewerStatus || (nextSequence <= lastKnownSequence && output.hasCapacity());
+        return needsNewerStatus || (nextSequence <= lastKnownSequence && hasCapacity());
     }
 
     /** Returns the next report for the member, which grows while the stream makes progress. */
@@ -62,19 +77,20 @@ final class ReportStream {
 
     /** Returns the first report to replay, or a number beyond the end if none can be delivered now. */
     long getReplaySequence() {
-        return output.hasCapacity() ? nextSequence : NOT_OPEN;
+        return hasCapacity() ? nextSequence : NOT_OPEN;
     }
 
     /** Delivers a report if it is the next one. Returns false if the stream will need this report again. */
     boolean offer(Frame report, long reportSequence) {
-        if (reportSequence == nextSequence && output.hasCapacity()) {
-            output.send(report);
+        if (reportSequence == nextSequence && hasCapacity()) {
+            send(report, null);
             nextSequence++;
             return true;
         }
         if (reportSequence > nextSequence && skipsNextSequence(report.decode(reportDecoder))) {
-            open(reportSequence, announcer);
-            return offer(report, reportSequence);
+            send(report, () -> announcer.accept(reportSequence));
+            nextSequence = reportSequence + 1;
+            return true;
         }
         lastKnownSequence = Math.max(lastKnownSequence, reportSequence);
         return reportSequence < nextSequence;
@@ -84,6 +100,34 @@ final class ReportStream {
         lastKnownSequence = Math.max(lastKnownSequence, status.lastReportSequence());
         needsNewerStatus = false;
         statusHandler.accept(this, status);
+    }
+
+    /** See {@link ReportMerger.Input#onLinkProgress}. */
+    void onLinkProgress(Connection link, long lastSequence, boolean isStatus) {
+        if (mergerInput != null) {
+            mergerInput.onLinkProgress(link, lastSequence, isStatus);
+        }
+    }
+
+    void onReportsSkipped(Connection link) {
+        if (mergerInput != null) {
+            mergerInput.onReportsSkipped(link);
+        }
+    }
+
+    private boolean hasCapacity() {
+        return output.hasCapacity() && (mergerInput == null || mergerInput.hasCapacity());
+    }
+
+    private void send(Frame report, @Nullable Runnable announcement) {
+        if (mergerInput != null) {
+            mergerInput.addReport(report, announcement);
+            return;
+        }
+        if (announcement != null) {
+            announcement.run();
+        }
+        output.send(report);
     }
 
     /** A recovery notice names the last report that has survived. No report has a number between the two. */

@@ -140,6 +140,7 @@ final class GatewayLink {
     private void unsubscribe(int session) {
         if (subscribedSessions.remove(session)) {
             reportSender.cancelReplays(session);
+            reportSender.announceGap(session);
             subscriptions.remove(session, reportSender);
         }
     }

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportsSkippedEncoder;
 import com.wakefield.wex.protocol.codec.SessionStatusEncoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
@@ -28,6 +29,9 @@ final class ReportSender {
     private final Connection connection;
     private final ReportReplayer replayer;
     private final IntHashSet skippedSessions = new IntHashSet();
+    /** The sessions that have had every live report since their last status. */
+    private final IntHashSet gaplessSessions = new IntHashSet();
+
     private final SessionStatusEncoder statusEncoder = new SessionStatusEncoder();
     private int sentSymbolCount;
 
@@ -43,12 +47,14 @@ final class ReportSender {
             send(report);
         } else {
             skippedSessions.add(report.session());
+            announceGap(report.session());
         }
     }
 
     void sendStatus(int session, boolean endsReplay) {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         sendNewSymbols(engine);
+        gaplessSessions.add(session);
         ClientLogins.FirstLogin firstLogin =
                 replica.getStateMachine().getClientLogins().getFirstLogin(session);
         connection
@@ -95,6 +101,13 @@ final class ReportSender {
             skippedSessions.clear();
         }
         return workCount;
+    }
+
+    /** A gateway that merges sessions must know before any later report that {@code session} may lack some. */
+    void announceGap(int session) {
+        if (gaplessSessions.remove(session)) {
+            connection.append(new ReportsSkippedEncoder()).session(session);
+        }
     }
 
     private void sendNewSymbols(MatchingEngine engine) {

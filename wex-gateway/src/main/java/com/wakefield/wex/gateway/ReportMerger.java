@@ -1,0 +1,214 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.transport.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a drop copy's streams of one partition, so that each symbol's events leave in their order. Each session is
+ * replayed by itself, so a report waits until no other stream can still get an earlier one. That holds for a stream
+ * that has a report with a later timestamp, or that has all the reports of a link which has announced this one.
+ */
+final class ReportMerger {
+    /** For all streams of a login together. */
+    private static final int MAX_HELD_COUNT = 32 * 1024;
+
+    private static final int MIN_STREAM_CAPACITY = 256;
+    private static final int HEAP_BYTES_PER_REPORT = 256;
+
+    /** The two fills of a trade share a symbolSequence, and the one that added liquidity comes first. */
+    private static final Comparator<HeldReport> SYMBOL_ORDER = Comparator.comparingLong(HeldReport::symbol)
+            .thenComparingLong(HeldReport::symbolSequence)
+            .thenComparingInt(HeldReport::liquidity);
+
+    private final MemberOutput output;
+    private final int streamCapacity;
+    private final List<Input> inputs = new ArrayList<>();
+    private final TreeSet<HeldReport> heldEvents = new TreeSet<>(SYMBOL_ORDER);
+    private final ReportDecoder decoder = new ReportDecoder();
+
+    /** {@code symbolSequence} is 0 unless the report is an event. */
+    private record HeldReport(
+            Frame frame,
+            @Nullable Runnable announcement,
+            long reportSequence,
+            long timestampNs,
+            long symbol,
+            long symbolSequence,
+            int liquidity) {}
+
+    /** What one connection to a replica has said about one session. */
+    private static final class LinkProgress {
+        private long lastSequence;
+        /** Whether the link has announced each of the session's reports that precede its newest message. */
+        private boolean gapless;
+    }
+
+    /** {@code streamCount} counts the login's streams in all partitions. */
+    ReportMerger(MemberOutput output, int streamCount) {
+        this.output = output;
+        this.streamCapacity = Math.max(MIN_STREAM_CAPACITY, MAX_HELD_COUNT / streamCount);
+    }
+
+    /** {@code onCapacityAvailable} runs when a stream that had no capacity has some again. */
+    Input addInput(Runnable onCapacityAvailable) {
+        Input input = new Input(onCapacityAvailable);
+        inputs.add(input);
+        return input;
+    }
+
+    private void releaseReports() {
+        for (boolean hasReleased = true; hasReleased; ) {
+            hasReleased = false;
+            for (Input input : inputs) {
+                while (!input.reports.isEmpty() && isDue(input, input.reports.getFirst())) {
+                    sendReport(input.reports.removeFirst());
+                    hasReleased = true;
+                }
+            }
+        }
+        for (Input input : inputs) {
+            if (input.full && (input.reports.size() <= streamCapacity / 2 || isFurthestBehind(input))) {
+                input.full = false;
+                input.onCapacityAvailable.run();
+            }
+        }
+    }
+
+    private boolean isDue(Input owner, HeldReport report) {
+        if (report.symbolSequence == 0) {
+            return true;
+        }
+        HeldReport previous = heldEvents.lower(report);
+        if (previous != null && previous.symbol == report.symbol) {
+            return false;
+        }
+        for (Input other : inputs) {
+            if (other != owner
+                    && other.getNewestTimestampNs() <= report.timestampNs
+                    && !hasAllBefore(other, owner, report)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean hasAllBefore(Input other, Input owner, HeldReport report) {
+        for (Map.Entry<Connection, LinkProgress> link : owner.links.entrySet()) {
+            LinkProgress progress = other.links.get(link.getKey());
+            if (link.getValue().lastSequence >= report.reportSequence
+                    && progress != null
+                    && progress.gapless
+                    && progress.lastSequence <= other.receivedSequence) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * The others wait for that stream, so it takes reports beyond its capacity, such as a sweep's with one timestamp.
+     */
+    private boolean isFurthestBehind(Input input) {
+        for (Input other : inputs) {
+            if (other.receivedSequence < other.announcedSequence
+                    && other.getNewestTimestampNs() < input.getNewestTimestampNs()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void sendReport(HeldReport report) {
+        heldEvents.remove(report);
+        if (report.announcement != null) {
+            report.announcement.run();
+        }
+        output.send(report.frame);
+    }
+
+    /** The reports of one session that have arrived in sequence, and have not been sent yet. */
+    final class Input {
+        private final Runnable onCapacityAvailable;
+        private final ArrayDeque<HeldReport> reports = new ArrayDeque<>();
+        private final Map<Connection, LinkProgress> links = new LinkedHashMap<>();
+        /** Negative until the stream is open. */
+        private long receivedSequence = -1;
+
+        private long announcedSequence;
+        private boolean full;
+
+        private Input(Runnable onCapacityAvailable) {
+            this.onCapacityAvailable = onCapacityAvailable;
+        }
+
+        boolean hasCapacity() {
+            return !full;
+        }
+
+        long getHeldBytes() {
+            return (long) reports.size() * HEAP_BYTES_PER_REPORT;
+        }
+
+        void open(long firstSequence) {
+            receivedSequence = firstSequence - 1;
+        }
+
+        /** Holds a copy of {@code frame} until {@link #onLinkProgress}, at least. {@code announcement} precedes it. */
+        void addReport(Frame frame, @Nullable Runnable announcement) {
+            UnsafeBuffer copy = new UnsafeBuffer(new byte[frame.getLength()]);
+            copy.putBytes(0, frame.getBuffer(), frame.getOffset(), frame.getLength());
+            long symbolSequence = switch (frame.decode(decoder).reportType()) {
+                case ACCEPTED, REPLACED, CANCELED, FILLED -> decoder.symbolSequence();
+                default -> 0;
+            };
+            HeldReport report = new HeldReport(
+                    new Frame().wrap(copy, 0),
+                    announcement,
+                    decoder.reportSequence(),
+                    decoder.timestampNs(),
+                    decoder.symbol(),
+                    symbolSequence,
+                    decoder.liquidityRaw());
+            reports.add(report);
+            if (symbolSequence != 0) {
+                heldEvents.add(report);
+            }
+            receivedSequence = report.reportSequence;
+            full = reports.size() >= streamCapacity && !isFurthestBehind(this);
+        }
+
+        /** {@code link} has sent report {@code lastSequence}, or a status that names it as the last. */
+        void onLinkProgress(Connection link, long lastSequence, boolean isStatus) {
+            LinkProgress progress = getProgress(link);
+            progress.lastSequence = Math.max(progress.lastSequence, lastSequence);
+            progress.gapless |= isStatus;
+            announcedSequence = Math.max(announcedSequence, lastSequence);
+            releaseReports();
+        }
+
+        void onReportsSkipped(Connection link) {
+            getProgress(link).gapless = false;
+        }
+
+        private LinkProgress getProgress(Connection link) {
+            if (!links.containsKey(link)) {
+                links.keySet().removeIf(Connection::isClosed);
+            }
+            return links.computeIfAbsent(link, unused -> new LinkProgress());
+        }
+
+        private long getNewestTimestampNs() {
+            return reports.isEmpty() ? Long.MIN_VALUE : reports.getLast().timestampNs;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package com.wakefield.wex.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sessions 1 and 2 belong to one member, and trade with each other in one symbol. */
+class DropCopyOrderTest {
+    private final TestExchange exchange = new TestExchange();
+    private final List<Long> symbolSequences = new ArrayList<>();
+    private final List<TestMember> traders = new ArrayList<>();
+    private long orderId;
+
+    @BeforeEach
+    void logInTraders() {
+        ClusterConfig config = exchange.getConfig()
+                .withAccounts(exchange.getConfig().accounts().stream()
+                        .map(account -> new Account(
+                                account.session(),
+                                account.session() == 2 ? "member-1" : account.member(),
+                                account.protocol(),
+                                account.credentials()))
+                        .toList());
+        NodeConfig gateway = exchange.getGateway(1);
+        exchange.getProcess(gateway).execute(() -> exchange.getNode(gateway).onConfigChange(config));
+        traders.addAll(List.of(exchange.logIn(1, 0), exchange.logIn(2, 0)));
+    }
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldReplayALongHistoryInOrder() {
+        trade(9_000);
+
+        logInDropCopy();
+        trade(500);
+
+        verifyOrder();
+    }
+
+    @Test
+    void shouldReplayASweepThatExceedsTheBufferInOrder() {
+        int orderCount = 12_000;
+        for (int count = 1; count <= orderCount; count++) {
+            traders.get(0).enter(++orderId, TestExchange.ACME, Side.BUY, 1);
+            exchange.runForMs(count % 50 == 0 ? 2 : 0);
+        }
+        exchange.waitForAnswers(traders.get(0));
+        traders.get(1).enter(++orderId, TestExchange.ACME, Side.SELL, orderCount);
+        exchange.runForMs(200);
+
+        logInDropCopy();
+
+        verifyOrder();
+    }
+
+    @Test
+    void shouldKeepTheOrderThroughPausesOfTheReplicasAndTheGateway() {
+        logInDropCopy();
+
+        for (NodeConfig node : Stream.concat(exchange.getReplicas(0).stream(), Stream.of(exchange.getGateway(1)))
+                .toList()) {
+            trade(200);
+            exchange.getProcess(node).pause();
+            // The replica skips the reports for a gateway that is 4 MiB behind.
+            trade(node.kind() == NodeKind.GATEWAY ? 15_000 : 1_000);
+            exchange.getProcess(node).resume();
+        }
+        trade(2_000);
+
+        verifyOrder();
+    }
+
+    private void trade(int tradeCount) {
+        for (int count = 1; count <= tradeCount; count++) {
+            traders.get(count % 2).enter(++orderId, TestExchange.ACME, Side.BUY, 1);
+            traders.get(1 - count % 2).enter(++orderId, TestExchange.ACME, Side.SELL, 1);
+            exchange.runForMs(count % 10 == 0 ? 1 : 0);
+        }
+    }
+
+    private void logInDropCopy() {
+        TradingSession session = new TradingSession(
+                exchange.getSimulation().startProcess("drop-copy").getLoop(),
+                new SessionOptions(
+                        List.of(exchange.getGatewayEndpoints().get(1)),
+                        exchange.getCredentials(TestExchange.DROP_COPY_SESSION),
+                        TestExchange.TRADING_DAY),
+                report -> {
+                    if (isEvent(report.reportType())) {
+                        symbolSequences.add(report.symbolSequence());
+                    }
+                });
+        exchange.waitUntil(session::isLoggedIn);
+    }
+
+    private void verifyOrder() {
+        exchange.runForMs(2_000);
+        long eventCount = traders.stream()
+                .flatMap(trader -> trader.getReportTypes().stream())
+                .filter(DropCopyOrderTest::isEvent)
+                .count();
+        assertThat(symbolSequences.size()).isEqualTo(eventCount).isGreaterThan(20_000);
+        assertThat(IntStream.range(1, symbolSequences.size())
+                        .filter(index -> symbolSequences.get(index) < symbolSequences.get(index - 1))
+                        .count())
+                .as("inversions")
+                .isZero();
+    }
+
+    private static boolean isEvent(ReportType type) {
+        return type == ReportType.ACCEPTED || type == ReportType.FILLED;
+    }
+}
