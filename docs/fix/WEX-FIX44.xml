@@ -190,6 +190,7 @@
       <field name="SelfTradePrevention" required="N"/>
     </message>
     <message name="OrderCancelRequest" msgtype="F" msgcat="app" otherFields="ignored">
+      <field name="OrderID" required="N"/>
       <field name="ClOrdID" required="Y"/>
       <field name="OrigClOrdID" required="Y"/>
       <field name="Symbol" required="N" use="ignored"/>
@@ -317,7 +318,7 @@
       <field name="MassCancelRequestType" required="Y"/>
       <field name="Symbol" required="N"/>
       <field name="SymbolSfx" required="N"/>
-      <field name="Side" required="N" use="refused"/>
+      <field name="Side" required="N"/>
       <field name="TransactTime" required="N" use="ignored"/>
     </message>
     <message name="ExecutionReport" msgtype="8" msgcat="app" otherFields="ignored">
@@ -371,6 +372,7 @@
       <field name="MassCancelRejectReason" required="N"/>
       <field name="TotalAffectedOrders" required="Y"/>
       <field name="Symbol" required="N"/>
+      <field name="Side" required="N"/>
       <field name="TransactTime" required="Y"/>
       <field name="Text" required="N"/>
       <field name="ReasonCode" required="N"/>

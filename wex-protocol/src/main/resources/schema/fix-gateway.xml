@@ -70,6 +70,7 @@
     <field name="refusedTag" id="12" type="OptionalUint16" sinceVersion="2" description="The cause of refusalReason."/>
     <field name="statedFlags" id="13" type="OptionalUint8" sinceVersion="2"
       description="The bits of the request's flags for which the message has a field."/>
+    <field name="targetOrderId" id="14" type="OptionalInt64" sinceVersion="3" description="The OrderID of a cancel."/>
   </sbe:message>
 
   <sbe:message name="FixReportInput" id="205" description="The payload is a Report frame.">
@@ -100,6 +101,30 @@
 
   <sbe:message name="FixRestrictInput" id="213" description="A session has used its share of the shard's memory.">
     <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="FixAliasInput" id="214" sinceVersion="3" description="A replace or cancel has got a Reject.">
+    <field name="session" id="1" type="int32"/>
+    <field name="clOrdId" id="2" type="ClOrdId"/>
+    <field name="targetClOrdId" id="3" type="ClOrdId"/>
+  </sbe:message>
+
+  <sbe:message name="FixCopiedMessage" id="215" sinceVersion="3" description="A drop copy's reference to a stored message.">
+    <field name="firstIndex" id="1" type="int64" description="In the source's store. The message is in the same block."/>
+    <field name="reportSequence" id="2" type="int64" description="Of the event, or 0 for the message at firstIndex."/>
+    <field name="sourceSession" id="3" type="int32"/>
+    <field name="partition" id="4" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="FixReachability" id="216" sinceVersion="3" description="To an order gateway, which answers in kind.">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="partitionCount" id="2" type="uint16" description="In the answer: those that the gateway can serve."/>
+  </sbe:message>
+
+  <sbe:message name="FixSymbolRoute" id="217" sinceVersion="3"
+    description="To an order gateway, which echoes it if the partition's journal lists the symbol.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="partition" id="2" type="uint16"/>
   </sbe:message>
 
   <!-- The two stored messages cannot grow: their lengths determine the slots of the output log. -->

@@ -11,10 +11,11 @@ import com.wakefield.wex.transport.Credentials;
 public record Account(int session, String member, AccessProtocol protocol, Credentials credentials) {
     /**
      * Returns this account as an order gateway authenticates it. Only a FIX gateway may log in as a FIX account,
-     * because it assigns the account's order IDs, so there the password is {@code clusterSecret}.
+     * because it assigns the account's order IDs, so there the password is {@code clusterSecret} and the session, since
+     * a username can pass to another session.
      */
     public Account toNativeAccount(String clusterSecret) {
-        return protocol.isFix() ? withPassword(clusterSecret) : this;
+        return protocol.isFix() ? withPassword(clusterSecret + "/" + session) : this;
     }
 
     public Account withPassword(String password) {

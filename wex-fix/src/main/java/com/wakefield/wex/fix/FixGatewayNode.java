@@ -14,6 +14,7 @@ import com.wakefield.wex.fix.session.FixCounters;
 import com.wakefield.wex.fix.session.FixDirectory;
 import com.wakefield.wex.fix.session.FixTls;
 import com.wakefield.wex.fix.session.SessionServer;
+import com.wakefield.wex.fix.state.BlockLoader;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -57,6 +58,8 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private final Replica<FixState> replica;
     private final long maxStateBytes;
     private final FixPort port;
+    private final BlockLoader blockLoader;
+    private final ReachabilityMonitor reachability;
     private final MemoryReserver memoryReserver;
     private final FixCounters counters = new FixCounters();
     private ClusterConfig config;
@@ -95,6 +98,8 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
                 .orElse(null);
         ReplicaOptions options = ReplicaOptions.forNode(config, node, logSizes, PAUSE_TOLERANCE_NS);
         this.replica = new Replica<>(loop, disk, options, conditions, FixState::new, new Listener());
+        this.reachability = new ReachabilityMonitor(loop, replica, config, node);
+        this.blockLoader = new BlockLoader(loop, replica.getOutputLog());
         this.port = new FixPort(loop, node.getEndpoint(Service.FIX), new PrimaryRoute());
         this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
         // Parsing it at the first Logon would pause the event loop.
@@ -116,6 +121,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     @Override
     public void onConfigChange(ClusterConfig newConfig) {
         config = newConfig;
+        reachability.onConfigChange(config);
         directory = new FixDirectory(config, day.shard());
         if (server != null) {
             server.setDirectory(directory);
@@ -125,6 +131,11 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     @Override
     public Replica<?> getReplica() {
         return replica;
+    }
+
+    @Override
+    public boolean isReady() {
+        return ReplicatedNode.super.isReady() && (server == null || reachability.canServe());
     }
 
     @Override
@@ -197,8 +208,14 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             }
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
-                server = new SessionServer(loop, replica, directory, day, maxStateBytes, counters);
+                server = new SessionServer(loop, replica, directory, day, maxStateBytes, counters, blockLoader);
             }
+        }
+
+        @Override
+        public int getPriority() {
+            // A partition matters to every session, and an old message only to some.
+            return 2 * reachability.getPartitionCount() + (blockLoader.isStalled() ? 0 : 1);
         }
 
         @Override

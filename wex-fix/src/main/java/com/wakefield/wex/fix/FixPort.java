@@ -15,12 +15,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's FIX port. The primary serves its connections. Another node proxies them to the primary, TLS included, so an
  * initiator gets a session from the first node that it reaches. During an election new connections wait.
  */
 final class FixPort {
+    private static final Logger LOG = LoggerFactory.getLogger(FixPort.class);
     private static final long WAITING_POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
     private static final long PROXY_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
@@ -136,6 +139,9 @@ final class FixPort {
         if (route.isPrimary()) {
             waiting.enableReading();
             route.serveConnection(socket, waiting.arrivalEstimator());
+        } else if (primary.isPresent() && !loop.getNetwork().tryReserveDescriptor()) {
+            LOG.warn("refused a FIX connection: the open file limit (ulimit -n) allows no further link to the primary");
+            socket.close();
         } else if (primary.isPresent()) {
             waiting.enableReading();
             proxies.add(new SocketProxy(loop, socket, waiting.arrivalEstimator(), primary.get()));

@@ -93,7 +93,7 @@ class CancelOnDisconnectTest {
 
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::crash);
 
-        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(7_500L, 10_500L);
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 8_000L);
         assertThat(cancelReasons).containsExactly(Reason.DISCONNECTED);
     }
 
@@ -110,6 +110,25 @@ class CancelOnDisconnectTest {
         exchange.runForMs(7_000);
 
         assertThat(cancelReasons).containsExactly(Reason.DISCONNECTED);
+    }
+
+    @Test
+    void shouldNoticeASilentShardWithinThreeSeconds() {
+        enterOrderWithGracePeriod(1_000);
+
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::crash);
+        exchange.getProcess(exchange.getFixPrimary()).pause();
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isLessThan(8_000);
+    }
+
+    @Test
+    void shouldCancelAtTheEndOfAGracePeriodOfFiveSecondsWhileTheShardIsDown() {
+        enterOrderWithGracePeriod(5_000);
+
+        exchange.getProcesses(exchange.getConfig().getFixGateways(0)).forEach(SimulatedProcess::crash);
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 5_100L);
     }
 
     private TestInitiator enterOrderWithGracePeriod(int gracePeriodMs) {

@@ -113,13 +113,10 @@ class FieldCoverageTest {
     }
 
     @Test
-    void shouldCancelAllOrdersWhateverOtherFieldsAMassCancelHasExceptSide() {
+    void shouldCancelAllOrdersWhateverOtherFieldsAMassCancelHas() {
         for (Sample sample : listSamples("q", FIX44Tags.ClOrdID, FIX44Tags.MassCancelRequestType)) {
             sendSample("q", "11=" + createClOrdId() + "|530=7", sample);
-            member.expectMessage(
-                    sample.tag() == FIX44Tags.Side
-                            ? "35=r|531=0|58=unsupported field or value: tag 54 (Side)"
-                            : "35=r|531=7");
+            member.expectMessage("35=r|531=7");
         }
     }
 

@@ -65,6 +65,7 @@ class GatewayCutTest {
 
         assertThat(exchange.getFixPrimary()).isNotEqualTo(primary);
         member.logOnWithReset();
+        member.expectMessage("150=0|11=A|97=Y");
         member.expectMessage("150=4|11=B");
     }
 

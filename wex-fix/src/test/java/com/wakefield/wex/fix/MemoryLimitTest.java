@@ -1,15 +1,19 @@
 package com.wakefield.wex.fix;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
+import com.wakefield.wex.transport.Node;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +48,9 @@ class MemoryLimitTest {
         assertThat(getStateBytes()).isGreaterThan(MAX_STATE_BYTES / 2.0);
 
         exchange.killAndWipe(exchange.getFixPrimary());
-        member.logOnWithReset();
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A");
 
         for (int count = 0; count < 3_000; count++) {
             member.sendOrder("11=" + count + "-past-the-limit");
@@ -81,6 +87,45 @@ class MemoryLimitTest {
         dropCopy.reconnect();
         dropCopy.sendLogon("");
         dropCopy.expectLogout("exceeded its share");
+    }
+
+    @Test
+    void shouldResumeADropCopyThatLogsOnAfterFallingBelowItsShare() {
+        TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
+        TradingSession session =
+                exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
+        exchange.waitUntil(session::isLoggedIn);
+        long symbol = Symbols.encode("ZETA");
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        for (NodeConfig backup : exchange.getFixGateways(Node.Role.BACKUP)) {
+            network.getLink(backup.host(), exchange.getFixPrimary().host()).setLatencyNs(MILLISECONDS.toNanos(40));
+        }
+        // In each round, the last orders are reported when the burst has been applied, and its cancels have not.
+        int orderId = 0;
+        while (orderId < 10 * MAX_REQUEST_COUNT && !dropCopy.getConnection().isClosed()) {
+            for (int count = 0; count < 100; count++) {
+                session.enter(++orderId, symbol, Side.BUY, 1, Prices.parse("1"), TimeInForce.DAY);
+            }
+            exchange.runForMs(20);
+            session.massCancel(++orderId, symbol);
+            exchange.runForMs(30);
+            for (int count = 0; count < 10; count++) {
+                session.enter(++orderId, Symbols.encode("ACME"), Side.BUY, 1, Prices.parse("1"), TimeInForce.DAY);
+            }
+            exchange.runForMs(100);
+        }
+        assertThat(dropCopy.getConnection().isClosed()).isTrue();
+        session.massCancel(Symbols.ALL);
+        exchange.runForMs(100);
+        long nextSeqNum =
+                exchange.getFixState("fix-drop-copy-1").getMessageStore().getNextSeqNum();
+
+        dropCopy.reconnect();
+        dropCopy.sendLogon("");
+        exchange.runForMs(1_000);
+
+        assertThat(exchange.getFixState("fix-drop-copy-1").getMessageStore().getNextSeqNum())
+                .isGreaterThan(nextSeqNum + 100);
     }
 
     private double getStateBytes() {

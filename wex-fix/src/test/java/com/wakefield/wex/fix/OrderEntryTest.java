@@ -270,7 +270,7 @@ class OrderEntryTest {
 
     @Test
     void shouldCopyTheDaysEventsOfAMembersFixAndNativeSessions() {
-        buyer.enterOrder("11=before the logon");
+        buyer.enterOrder("11=before the logon|55=ZETA");
         seller.enterOrder("11=of another member");
         TradingSession session =
                 exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
@@ -281,10 +281,11 @@ class OrderEntryTest {
 
         TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
 
+        dropCopy.expectMessage("150=0|11=before the logon|797=Y|17=3-1-1");
         dropCopy.expectMessage("150=0|11=7|55=ZETA|54=2|797=Y|17=1-1-1");
         dropCopy.expectMessage("150=D|11=7|38=60|151=60");
         dropCopy.send("35=2|7=2|16=2");
-        dropCopy.expectMessage("150=0|11=before the logon|797=Y|17=3-0-1");
+        dropCopy.expectMessage("150=0|11=before the logon|797=Y|17=3-1-1");
         seller.enterOrder("11=bid|55=ZETA|44=12");
         dropCopy.expectMessage("150=F|11=7|39=2|14=60");
         dropCopy.sendOrder("11=A");

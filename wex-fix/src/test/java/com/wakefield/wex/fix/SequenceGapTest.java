@@ -6,6 +6,8 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages that arrive out of sequence. */
 class SequenceGapTest {
@@ -51,13 +53,13 @@ class SequenceGapTest {
     }
 
     @Test
-    void shouldExecuteTheResentCopyOfAnOrderThatExpiredInTheQueue() {
+    void shouldNotExecuteTheResentCopyOfAnOrderThatExpiredInTheQueue() {
         queueOrderAndCancelBehindASlowGapFill();
 
         member.resend(3, TestInitiator.formatOrder("11=A"));
 
-        member.expectMessage("150=0|11=A");
-        member.expectMessage("150=4|11=B");
+        member.expectMessage("150=8|11=A|5002=100");
+        member.expectMessage("35=9|11=B");
         member.expectSilence();
     }
 
@@ -122,10 +124,19 @@ class SequenceGapTest {
     }
 
     @Test
-    void shouldLogOutAfterAMsgSeqNumThatExceeds32Bits() {
-        member.send("35=0|34=2147483648");
+    void shouldLogOutAfterAMsgSeqNumThatExceeds63Bits() {
+        member.send("35=0|34=9223372036854775808");
 
-        member.expectLogout("tag 34 must be from 0 to 2147483647");
+        member.expectLogout("tag 34 must be from 0 to 9223372036854775807");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"35=D|11=A|43=n", "35=D|11=A|43=", "35=4|123=y|36=9", "35=A|98=0|108=30|554=a|141=y"})
+    void shouldNotRequestAMessageAgainThatGotARejectForAMalformedFlag(String message) {
+        member.send(message);
+
+        member.expectMessage("35=3|45=2");
+        member.enterOrder("11=B");
     }
 
     private void queueOrderAndCancelBehindASlowGapFill() {

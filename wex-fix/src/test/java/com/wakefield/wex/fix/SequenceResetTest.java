@@ -3,6 +3,7 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,8 +17,13 @@ class SequenceResetTest {
     private int offerCount;
 
     @BeforeEach
-    void enterBid() {
+    void enterAndConfirmBid() {
         buyer.enterOrder("11=bid|38=100000");
+        buyer.reconnect();
+        buyer.sendLogon("108=1");
+        buyer.expectMessage("35=A");
+        answerDeliveryProbe();
+        buyer.logOnWithReset();
     }
 
     @AfterEach
@@ -122,6 +128,21 @@ class SequenceResetTest {
 
         exchange.runForMs(2);
         buyer.enterOrder("11=later|97=Y|60=" + buyer.formatNow());
+    }
+
+    @Test
+    void shouldRepeatTheAnswersThatWereInFlight() {
+        buyer.getConnection().setReadEnabled(false);
+        for (String request : List.of(TestInitiator.formatOrder("11=A"), "35=F|11=B|41=A", "35=F|11=C|41=A")) {
+            buyer.send(request);
+            exchange.runForMs(20);
+        }
+
+        buyer.logOnWithReset();
+
+        buyer.expectMessage("150=0|11=A|97=Y");
+        buyer.expectMessage("150=4|11=B|97=Y");
+        buyer.expectMessage("35=9|11=C|97=Y");
     }
 
     private void disconnectBuyer() {

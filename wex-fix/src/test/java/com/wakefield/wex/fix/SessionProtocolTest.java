@@ -27,7 +27,7 @@ class SessionProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"554=wrong", "49=native-1", "49=unknown", "56=NYSE", "35=0", "52=20000101-00:00:00"})
+    @ValueSource(strings = {"554=wrong", "49=native-1", "49=unknown", "56=NYSE", "35=0"})
     void shouldDisconnectWithoutALogoutIfTheLogonNamesNoSession(String fields) {
         TestInitiator refused = exchange.connect("fix-1");
         refused.sendLogon(fields);
@@ -196,6 +196,7 @@ class SessionProtocolTest {
 
         member.expectMessage("35=2|7=3|16=0");
         member.resend(3, TestInitiator.formatOrder("11=B"));
+        member.expectMessage("150=8|11=C|5002=100");
         member.expectMessage("150=0|11=B");
     }
 

@@ -129,6 +129,20 @@ final class TestExchange implements AutoCloseable {
         startNode(node);
     }
 
+    /** Follows the procedure for a halted shard. */
+    void restartFixShardWithEmptyDisks() {
+        for (NodeConfig node : config.getFixGateways(0)) {
+            getProcess(node).crash();
+            getDisk(node).wipe();
+        }
+        config.getFixGateways(0).forEach(this::startNode);
+        waitUntilReady();
+    }
+
+    List<SimulatedProcess> getProcesses(List<NodeConfig> nodeConfigs) {
+        return nodeConfigs.stream().map(this::getProcess).toList();
+    }
+
     SessionState getFixState(String username) {
         FixState state = (FixState)
                 ((FixGatewayNode) getNode(getFixPrimary())).getReplica().getStateMachine();

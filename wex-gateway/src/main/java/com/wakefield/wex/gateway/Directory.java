@@ -100,10 +100,7 @@ final class Directory {
         if (account.protocol().isTrading()) {
             return List.of(account.session());
         }
-        // A FIX gateway copies the reports of the member's FIX sessions to a FIX drop copy itself.
         Stream<Integer> currentSessions = tradingAccountsByMember.getOrDefault(account.member(), List.of()).stream()
-                .filter(source ->
-                        !(source.protocol().isFix() && account.protocol().isFix()))
                 .map(Account::session);
         Stream<Integer> formerSessions = removedSessions.keySet().stream()
                 .filter(session -> account.member().equals(removedSessions.get(session)));

@@ -52,6 +52,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final GatewayPeers peers;
     private final Network.Listener listener;
     private final ClientDrain drain;
+    private final FixNodeHandler fixNodeHandler;
 
     public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
         this(
@@ -75,6 +76,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         new IsolationDetector(loop, partitions, peers, connections.getMover()).start();
         loop.enablePauseDetection(() -> connections.getCount() > 0);
         this.drain = new ClientDrain(loop);
+        this.fixNodeHandler = new FixNodeHandler(config, partitions, drain);
         this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
     }
 
@@ -115,6 +117,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public void onConfigChange(ClusterConfig config) {
         directory.applyConfig(config);
+        fixNodeHandler.onConfigChange(config);
         peers.applyConfig(config);
         connections.onDirectoryChange();
     }
@@ -133,6 +136,9 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public @Nullable String findPassword(String username) {
         String password = directory.findPassword(username);
+        if (password == null) {
+            password = fixNodeHandler.findPassword(username);
+        }
         return password == null ? peers.findPassword(username) : password;
     }
 
@@ -154,6 +160,9 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
         Account account = directory.findAccount(username);
+        if (account == null && fixNodeHandler.findPassword(username) != null) {
+            return fixNodeHandler;
+        }
         if (account == null) {
             return peers.createQueryHandler();
         }

@@ -1,10 +1,13 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
@@ -26,6 +29,9 @@ import org.slf4j.LoggerFactory;
 /** Dispatches the messages of one authenticated member connection, which carries at most one login. */
 final class MemberConnection implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(MemberConnection.class);
+
+    /** With the interval of the check, a silent FIX shard is noticed within 3 s, but not before its own election. */
+    private static final long FIX_IDLE_TIMEOUT_NS = MILLISECONDS.toNanos(2_500);
 
     private final EventLoop loop;
     private final Directory directory;
@@ -83,9 +89,10 @@ final class MemberConnection implements ConnectionHandler {
 
     /** Disconnects if the password is no longer valid, or if a drop copy must log in again to cover a new session. */
     void onDirectoryChange() {
-        if (!account.credentials()
-                .password()
-                .equals(directory.findPassword(account.credentials().username()))) {
+        Account current = directory.findAccount(account.credentials().username());
+        if (current == null
+                || current.session() != account.session()
+                || !current.credentials().equals(account.credentials())) {
             connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, "the password has been revoked");
         } else if (!readableSessions.equals(directory.getReadableSessions(account))) {
             connection.disconnect(DisconnectReason.CLOSED, "the member has a new session");
@@ -126,6 +133,9 @@ final class MemberConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection source) {
         connection.enableReadQuota();
+        if (account.protocol().isFix()) {
+            connection.setIdleTimeoutNs(FIX_IDLE_TIMEOUT_NS);
+        }
         connections.add(this);
     }
 
@@ -139,6 +149,9 @@ final class MemberConnection implements ConnectionHandler {
         } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID
                 && account.protocol().isFix()) {
             LinkProber.answerProbe(loop, connection, new LinkProbeReplyEncoder());
+        } else if (frame.getType() == FixSymbolRouteDecoder.TEMPLATE_ID
+                && account.protocol().isFix()) {
+            confirmRoute(frame);
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
@@ -185,6 +198,14 @@ final class MemberConnection implements ConnectionHandler {
                             + ", but this gateway is cut off and may have missed a change");
         } else {
             reject(reason, 0);
+        }
+    }
+
+    private void confirmRoute(Frame frame) {
+        FixSymbolRouteDecoder route = frame.decode(new FixSymbolRouteDecoder());
+        if (directory.findPartition(route.symbol()) == route.partition()
+                && partitions.get(route.partition()).hasSymbol(route.symbol())) {
+            connection.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
         }
     }
 

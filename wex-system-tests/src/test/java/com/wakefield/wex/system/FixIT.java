@@ -55,7 +55,7 @@ import quickfix.field.Text;
 class FixIT extends SystemTestBase {
     private static final int MAX_TEXT_LENGTH = 160;
     private static final String BUSY = "busy";
-    private static final String REPEATED_FILL = "F with PossResend";
+    private static final String REPEATED = " with PossResend";
     private static final String START_COMMAND =
             "cluster start --dir D --partitions 1 --gateways 1 --publishers 0 --relays 0 --sessions 2";
 
@@ -98,17 +98,18 @@ class FixIT extends SystemTestBase {
         List<JsonNode> gateways = findNodes(hasField("kind", "fix-gateway"));
         assertThat(gateways).hasSize(3);
 
-        List<String> repeatedFills = new ArrayList<>();
+        List<String> repeatedReports = new ArrayList<>();
         for (JsonNode gateway : gateways) {
             List<String> types = crossOrdersWithPhiladelphia(
                     Endpoint.parse(gateway.at("/endpoints/fix").asText()));
 
-            // Each Logon resets the sequence numbers, and no TestRequest has confirmed the earlier fills.
-            assertThat(types.stream().filter(type -> !type.equals(BUSY)))
-                    .containsExactlyElementsOf(Stream.of(List.of("A"), repeatedFills, List.of("0", "0", "F", "F", "5"))
-                            .flatMap(List::stream)
-                            .toList());
-            repeatedFills.addAll(List.of(REPEATED_FILL, REPEATED_FILL));
+            // Each Logon resets the sequence numbers, and no TestRequest has confirmed the earlier reports.
+            assertThat(types.stream().filter(type -> !type.startsWith(BUSY)))
+                    .containsExactlyElementsOf(
+                            Stream.of(List.of("A"), repeatedReports, List.of("0", "0", "F", "F", "5"))
+                                    .flatMap(List::stream)
+                                    .toList());
+            Stream.of("0", "0", "F", "F").forEach(type -> repeatedReports.add(type + REPEATED));
         }
     }
 
@@ -223,12 +224,11 @@ class FixIT extends SystemTestBase {
     }
 
     private static String describeMessage(FIXMessage message) {
-        if (QuickFixMember.BUSY_CODE.equals(String.valueOf(message.valueOf(WexTags.REASON_CODE)))) {
-            return BUSY;
-        }
-        String type = Objects.requireNonNullElse(message.valueOf(ExecType.FIELD), message.getMsgType())
-                .toString();
-        return message.valueOf(PossResend.FIELD) == null ? type : type + " with PossResend";
+        String type = QuickFixMember.BUSY_CODE.equals(String.valueOf(message.valueOf(WexTags.REASON_CODE)))
+                ? BUSY
+                : Objects.requireNonNullElse(message.valueOf(ExecType.FIELD), message.getMsgType())
+                        .toString();
+        return message.valueOf(PossResend.FIELD) == null ? type : type + REPEATED;
     }
 
     private static int countAnswers(List<String> types) {

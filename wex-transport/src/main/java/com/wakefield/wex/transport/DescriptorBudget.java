@@ -10,7 +10,7 @@ import java.lang.management.ManagementFactory;
  * dynamic threshold). So the busiest port is refused first, and always leaves some for the others.
  */
 public final class DescriptorBudget {
-    /** Left for journal segments, snapshots and outgoing connections: a node that cannot open a file stops. */
+    /** Left for journal segments, snapshots and connections to other nodes: a node that cannot open a file stops. */
     private static final int RESERVED_DESCRIPTOR_COUNT = 256;
 
     private static final int MAX_RATIO_TO_FREE = 8;
@@ -20,7 +20,7 @@ public final class DescriptorBudget {
     private final long socketLimit;
     private long socketCount;
 
-    /** The accepted sockets of one port. */
+    /** The accepted sockets of one port, or the outgoing ones that a node opens for its clients. */
     public final class Share {
         private long portSocketCount;
 

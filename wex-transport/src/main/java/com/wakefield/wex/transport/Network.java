@@ -31,6 +31,17 @@ public interface Network {
     Socket connect(Endpoint endpoint);
 
     /**
+     * Reserves the descriptor of an outgoing socket that serves one client, and returns false if there is none. Such
+     * sockets share the {@link DescriptorBudget} with the accepted ones.
+     */
+    default boolean tryReserveDescriptor() {
+        return true;
+    }
+
+    /** Ends one reservation of {@link #tryReserveDescriptor}. */
+    default void releaseDescriptor() {}
+
+    /**
      * Waits up to {@code timeoutNs} for a ready socket, runs the callbacks, and returns how many sockets were ready.
      */
     int poll(long timeoutNs);

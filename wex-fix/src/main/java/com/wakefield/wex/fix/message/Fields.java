@@ -98,10 +98,16 @@ public final class Fields {
     /** Returns a text that a reply can repeat from a NUL-padded field of {@code maxLength} bytes. */
     FieldValue getIdentifier(int tag, int maxLength) {
         FieldValue value = getValue(tag);
-        if (value.length() > maxLength || value.containsNul()) {
+        if (!hasIdentifier(tag, maxLength)) {
             throw InvalidFieldException.forValue(tag, "at most " + maxLength + " bytes long, without NUL");
         }
         return value;
+    }
+
+    boolean hasIdentifier(int tag, int maxLength) {
+        return hasSingleValue(tag)
+                && getValue(tag).length() <= maxLength
+                && !getValue(tag).containsNul();
     }
 
     /** Returns the MsgType, or {@link #MULTI_CHARACTER_MSG_TYPE}. */
@@ -120,6 +126,17 @@ public final class Fields {
     /** Returns whether the optional Boolean field {@code tag} is Y. */
     public boolean isSet(int tag) {
         return hasField(tag) && getValue(tag, FieldType.BOOLEAN).charAt(0) == 'Y';
+    }
+
+    /** Returns whether {@code tag} appears once, with {@code value}. It does not throw. */
+    public boolean hasValue(int tag, String value) {
+        return hasSingleValue(tag) && getValue(tag).contentEquals(value);
+    }
+
+    public void checkBoolean(int tag) {
+        if (hasField(tag)) {
+            getValue(tag, FieldType.BOOLEAN);
+        }
     }
 
     /** Returns an integer from {@code min} to {@code max}, and below {@code Long.MAX_VALUE}. */
@@ -145,6 +162,16 @@ public final class Fields {
     /** Returns a UTC timestamp as milliseconds since 1970, whatever the precision of its fraction. */
     public long getEpochMilli(int tag) {
         return checkConversion(tag, getValue(tag).parseEpochMilli(), FieldType.TIMESTAMP);
+    }
+
+    /** Like {@link #getEpochMilli}, but returns 0 instead of throwing. */
+    public long getEpochMilliOrZero(int tag) {
+        return hasSingleValue(tag) ? Math.max(0, getValue(tag).parseEpochMilli()) : 0;
+    }
+
+    /** Returns whether a UTC timestamp has a fraction of a second. */
+    public boolean hasFraction(int tag) {
+        return getValue(tag).length() > MessageWriter.TIMESTAMP_SECONDS_LENGTH;
     }
 
     /** Returns a UTC timestamp as whole seconds since 1970. */

@@ -10,7 +10,10 @@ public enum FixReason {
     NOT_OPEN(103, "the order is not open"),
     CL_ORD_ID_LIMIT(104, "the session has reached its daily limit of ClOrdIDs; only cancels are accepted"),
     UNCHANGEABLE_FIELD(105, "a replace can change only OrderQty and Price"),
-    UNSUPPORTED_INSTRUCTION(106, "unsupported field or value");
+    UNSUPPORTED_INSTRUCTION(106, "unsupported field or value"),
+    UNVERIFIABLE_RESEND(
+            107,
+            "possible duplicate: the earlier ClOrdIDs of this session are lost; this copy had no effect, but an earlier one may have");
 
     private static final FixReason[] REASONS = values();
 

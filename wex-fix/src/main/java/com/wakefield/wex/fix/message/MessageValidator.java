@@ -34,22 +34,11 @@ public final class MessageValidator {
                 throw new InvalidFieldException(
                         FIX44Tags.MsgType, SessionRejectReasonValues.InvalidMsgType, "is not a FIX 4.4 message type");
             }
-        } else if (message.ignoresOtherFields()) {
-            findRefusedBodyField(message, fields);
-        } else {
+        } else if (!message.ignoresOtherFields()) {
             checkFields(message, fields);
             checkRequiredFields(message, fields);
         }
         return refusedTag;
-    }
-
-    private void findRefusedBodyField(MessageDefinition message, Fields fields) {
-        for (int index = 0; index < fields.getCount(); index++) {
-            FieldRule rule = message.findRule(fields.getValueAt(index).getTag());
-            if (rule != null && rule.use() == FieldUse.REFUSED && rule.section() == Section.BODY) {
-                refuse(rule);
-            }
-        }
     }
 
     private void checkFields(MessageDefinition message, Fields fields) {

@@ -146,6 +146,9 @@ final class OrderMessageFormatter {
         if (order.symbol() != Symbols.ALL) {
             writer.addSymbol(order.symbol());
         }
+        if (order.side() != 0) {
+            writer.addChar(FIX44Tags.Side, (char) order.side());
+        }
     }
 
     private void addExecId(FixOrderMessageDecoder stored, FixOrderDecoder order) {

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.FixAliasInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -19,6 +20,7 @@ import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Arrays;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,6 +35,7 @@ public final class RequestParser {
     /** Stands in a reply for a symbol that cannot be listed. */
     private static final long INVALID_SYMBOL = Symbols.encode("[N/A]");
 
+    private static final String STANDARD_SIDES = "123456789ABCDEFG";
     private static final char SYMBOL_SUFFIX_SEPARATOR = '.';
     private static final String COMMON_STOCK_CFI_PREFIX = "ES";
 
@@ -97,6 +100,9 @@ public final class RequestParser {
             case FIX44MsgTypes.OrderCancelRequest -> {
                 input.putTargetClOrdId(readIdentifier(fields, FIX44Tags.OrigClOrdID), 0);
                 request.action(Action.CANCEL);
+                if (fields.hasSingleValue(FIX44Tags.OrderID)) {
+                    input.targetOrderId(fields.getValue(FIX44Tags.OrderID).parseInteger());
+                }
             }
             default -> parseMassCancel(fields);
         }
@@ -106,6 +112,22 @@ public final class RequestParser {
             input.memberTimeMs(readCreationTimeMs(fields, logonTimeMs));
         }
         return frame;
+    }
+
+    /** Returns the FixAliasInput frame of a message that got a Reject, if it is a replace or cancel with valid IDs. */
+    public Optional<DirectBuffer> parseAlias(Fields rejected, int session) {
+        char msgType = rejected.getMsgType();
+        if ((msgType != FIX44MsgTypes.OrderCancelReplaceRequest && msgType != FIX44MsgTypes.OrderCancelRequest)
+                || !rejected.hasIdentifier(FIX44Tags.ClOrdID, identifier.length)
+                || !rejected.hasIdentifier(FIX44Tags.OrigClOrdID, identifier.length)) {
+            return Optional.empty();
+        }
+        FixAliasInputEncoder alias = new FixAliasInputEncoder();
+        DirectBuffer aliasFrame = Frame.allocate(alias);
+        alias.session(session)
+                .putClOrdId(readIdentifier(rejected, FIX44Tags.ClOrdID), 0)
+                .putTargetClOrdId(readIdentifier(rejected, FIX44Tags.OrigClOrdID), 0);
+        return Optional.of(aliasFrame);
     }
 
     private void parseStatusRequest(Fields fields) {
@@ -159,6 +181,13 @@ public final class RequestParser {
     }
 
     private void parseMassCancel(Fields fields) {
+        if (fields.hasField(FIX44Tags.Side)) {
+            char side = fields.getChar(FIX44Tags.Side);
+            if (STANDARD_SIDES.indexOf(side) < 0) {
+                throw InvalidFieldException.forValue(FIX44Tags.Side, "1, 2, 5 or 6");
+            }
+            input.side((byte) side);
+        }
         request.action(Action.MASS_CANCEL)
                 .symbol(
                         switch (fields.getChar(FIX44Tags.MassCancelRequestType)) {

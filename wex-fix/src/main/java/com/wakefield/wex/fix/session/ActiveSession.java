@@ -38,6 +38,7 @@ final class ActiveSession {
     private int cancelOnDisconnectMs;
     private int unappliedLogonCount;
     private boolean restricted;
+    private boolean stoppedAtLimit;
 
     /** {@code state} is null if the creation of the session is not applied yet. */
     ActiveSession(SessionServer server, Account account, @Nullable SessionState state) {
@@ -123,7 +124,8 @@ final class ActiveSession {
         sendLogonReply(
                 SessionMessages.createLogon(logon.heartBtInt(), logon.resetsSeqNum(), cancelOnDisconnectMs),
                 this::onLogonApplied);
-        if (cancelOnDisconnectMs != previousMs) {
+        if (cancelOnDisconnectMs != previousMs || stoppedAtLimit) {
+            stoppedAtLimit = false;
             link.logIn();
         }
     }
@@ -143,6 +145,7 @@ final class ActiveSession {
         if (isDropCopyOverLimit()) {
             LOG.warn("stopped {}: {}", account.credentials(), DROP_COPY_LIMIT_TEXT);
             link.close();
+            stoppedAtLimit = true;
             if (protocol != null) {
                 protocol.logOut(DROP_COPY_LIMIT_TEXT);
             }
@@ -169,6 +172,9 @@ final class ActiveSession {
         Account previous = configuredAccount;
         configuredAccount =
                 server.getDirectory().findAccount(account.credentials().username());
+        if (configuredAccount != null && configuredAccount.session() != account.session()) {
+            configuredAccount = null;
+        }
         if (protocol != null && !Objects.equals(previous, configuredAccount)) {
             protocol.logOut("the exchange has changed or disabled this account");
         }

@@ -12,7 +12,6 @@ import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.codec.ChallengeResponseEncoder;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Socket;
@@ -107,14 +106,19 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
         }
         Account account = server.getDirectory()
                 .authenticate(senderCompId, fields.getValue(FIX44Tags.Password).toString());
-        Headers.checkHeader(fields, senderCompId, server.getLoop().getClock());
+        Headers.checkCompIds(fields, senderCompId);
         ActiveSession session = server.openSession(account, this);
         SessionProtocol existing = session.getProtocol();
-        if (existing != null && !existing.tryCloseForNewLogon()) {
-            throw new ProtocolException("the session is logged on through another connection");
+        if (existing != null) {
+            // A stale Logon must not disturb that connection, and a Logout would take one of its numbers.
+            Headers.checkTimestamps(fields, server.getLoop().getClock());
+            if (!existing.tryCloseForNewLogon()) {
+                throw new ProtocolException("the session is logged on through another connection");
+            }
         }
         Logon logon;
         try {
+            Headers.checkTimestamps(fields, server.getLoop().getClock());
             logon = Logon.parse(fields, server.getValidator().validate(fields));
             session.checkLogon(logon);
         } catch (ProtocolException | InvalidFieldException e) {
@@ -143,9 +147,11 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
         if (!refused) {
             refused = true;
             server.getCounters().refusedLogonCount++;
-            String name = senderCompId.substring(
-                    0, Math.min(senderCompId.length(), ChallengeResponseEncoder.usernameLength()));
-            LOG.warn("refused a FIX connection with SenderCompID '{}': {}", name.replaceAll("[^ -~]", "?"), cause);
+            // Any other text may be a misplaced password.
+            String sender = server.getDirectory().findAccount(senderCompId) == null
+                    ? "no known SenderCompID"
+                    : "SenderCompID '" + senderCompId + "'";
+            LOG.warn("refused a FIX connection with {}: {}", sender, cause);
         }
     }
 }

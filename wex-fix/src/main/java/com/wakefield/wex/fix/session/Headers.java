@@ -1,28 +1,36 @@
 package com.wakefield.wex.fix.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.MessageWriter;
+import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.Clock;
 
 /** The checks of the standard header that FIX 4.4 prescribes. */
 final class Headers {
-    /** Engines read sequence numbers as 32 bits, and could not parse a Reject that names a higher one. */
-    static final int MAX_SEQ_NUM = Integer.MAX_VALUE;
-
     private static final long MAX_CLOCK_DIFFERENCE_SECONDS = 120;
 
     private Headers() {}
 
     /** Throws an {@link InvalidFieldException} unless the CompIDs and the timestamps are valid. */
     static void checkHeader(Fields fields, String senderCompId, Clock clock) {
+        checkCompIds(fields, senderCompId);
+        checkTimestamps(fields, clock);
+    }
+
+    static void checkCompIds(Fields fields, String senderCompId) {
         checkCompId(fields, FIX44Tags.SenderCompID, senderCompId);
         checkCompId(fields, FIX44Tags.TargetCompID, MessageWriter.EXCHANGE_COMP_ID);
+    }
+
+    static void checkTimestamps(Fields fields, Clock clock) {
         long sendingSecond = fields.getEpochSecond(FIX44Tags.SendingTime);
         if (Math.abs(sendingSecond - NANOSECONDS.toSeconds(clock.getWallClockNs())) > MAX_CLOCK_DIFFERENCE_SECONDS) {
             throw new InvalidFieldException(
@@ -46,11 +54,41 @@ final class Headers {
      * has kept the previous day's sequence numbers resends all of that day's orders, whose ClOrdIDs are free again.
      */
     static void checkResendAge(Fields fields, long dayAgeNs) {
+        if (hasOrigSendingTime(fields)) {
+            checkAge(fields, FIX44Tags.OrigSendingTime, dayAgeNs);
+        }
+        // Engines remove OrigSendingTime from a message that the application sends again.
+        if (fields.isSet(FIX44Tags.PossResend)
+                && fields.getEpochMilliOrZero(FIX44Tags.TransactTime) != 0
+                && RequestParser.isOrder(fields.getMsgType())) {
+            checkAge(fields, FIX44Tags.TransactTime, dayAgeNs);
+        }
+    }
+
+    /**
+     * Returns how long ago a resent message was first sent, or 0 for any other. {@code minSendingTimeMs} is the
+     * SendingTime of a message that preceded the resend, since some engines repeat the original one.
+     */
+    static long getResendAgeNs(Fields fields, long minSendingTimeMs) {
+        if (!hasOrigSendingTime(fields)) {
+            return 0;
+        }
+        long ageMs = Math.max(minSendingTimeMs, fields.getEpochMilli(FIX44Tags.SendingTime))
+                - fields.getEpochMilli(FIX44Tags.OrigSendingTime);
+        return MILLISECONDS.toNanos(Math.max(0, ageMs))
+                + (fields.hasFraction(FIX44Tags.SendingTime) ? 0 : SECONDS.toNanos(1));
+    }
+
+    private static boolean hasOrigSendingTime(Fields fields) {
+        return fields.isSet(FIX44Tags.PossDupFlag)
+                || (fields.isSet(FIX44Tags.PossResend) && fields.hasField(FIX44Tags.OrigSendingTime));
+    }
+
+    private static void checkAge(Fields fields, int tag, long dayAgeNs) {
         // Comparing ages cancels the offset of the member's clock. Truncation can add up to a second to this one.
-        long ageSeconds =
-                fields.getEpochSecond(FIX44Tags.SendingTime) - fields.getEpochSecond(FIX44Tags.OrigSendingTime);
+        long ageSeconds = fields.getEpochSecond(FIX44Tags.SendingTime) - fields.getEpochSecond(tag);
         if (ageSeconds > NANOSECONDS.toSeconds(dayAgeNs) + 1) {
-            throw InvalidFieldException.forValue(FIX44Tags.OrigSendingTime, "within the current trading day");
+            throw InvalidFieldException.forValue(tag, "within the current trading day");
         }
     }
 

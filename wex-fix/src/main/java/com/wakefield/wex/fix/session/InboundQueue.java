@@ -16,7 +16,7 @@ final class InboundQueue {
 
     /** {@code body} is null for a message that was processed on arrival, and only takes its number. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Message(long seqNum, byte @Nullable [] body, boolean isOrder, long arrivalNs) {
+    record Message(long seqNum, byte @Nullable [] body, long arrivalNs) {
         int getHeapBytes() {
             return ENTRY_OVERHEAD_BYTES + (body == null ? 0 : body.length);
         }
@@ -27,9 +27,9 @@ final class InboundQueue {
     }
 
     /** Replaces an earlier copy. */
-    void add(long seqNum, @Nullable Fields fields, boolean isOrder, long arrivalNs) {
+    void add(long seqNum, @Nullable Fields fields, long arrivalNs) {
         if (byteCount < MAX_BYTES) {
-            Message message = new Message(seqNum, fields == null ? null : fields.copyBody(), isOrder, arrivalNs);
+            Message message = new Message(seqNum, fields == null ? null : fields.copyBody(), arrivalNs);
             Message replaced = messagesBySeqNum.put(seqNum, message);
             byteCount += message.getHeapBytes() - (replaced == null ? 0 : replaced.getHeapBytes());
         }

@@ -35,7 +35,7 @@ record Logon(
         if (fields.hasField(FIX44Tags.MaxMessageSize)) {
             fields.getInteger(FIX44Tags.MaxMessageSize, MIN_MAX_MESSAGE_SIZE, Long.MAX_VALUE);
         }
-        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 1, Headers.MAX_SEQ_NUM);
+        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE);
         boolean resetsSeqNum = fields.isSet(FIX44Tags.ResetSeqNumFlag);
         if (resetsSeqNum && msgSeqNum != 1) {
             throw InvalidFieldException.forValue(FIX44Tags.MsgSeqNum, "1 in a Logon with ResetSeqNumFlag");

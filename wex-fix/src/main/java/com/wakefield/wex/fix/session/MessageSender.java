@@ -38,6 +38,10 @@ final class MessageSender {
     private @Nullable StoredMessageReader reader;
     private long nextSeqNum;
     private long nextExpectedSeqNum;
+    // A resend that must follow the reply to a Logon, which has not been sent yet.
+    private long deferredBeginSeqNum = Long.MAX_VALUE;
+    private long deferredEndSeqNum;
+    private long unsentLogonSeqNum = NONE;
     private long resendSeqNum = NONE;
     private long resendEndSeqNum;
     private long gapStartSeqNum = NONE;
@@ -63,13 +67,14 @@ final class MessageSender {
         return lastSentNs;
     }
 
-    /** Returns whether the Logon has been applied and no resend is in progress. */
+    /** Returns whether the Logon has been answered and no resend is in progress. */
     boolean isSendingNewMessages() {
-        return reader != null && resendSeqNum == NONE;
+        return reader != null && unsentLogonSeqNum == NONE && resendSeqNum == NONE;
     }
 
     /** Makes the messages from {@code seqNum} follow the next Logon without a ResendRequest, unless it is 0. */
-    void setNextExpectedSeqNum(long seqNum) {
+    void onLogonReceived(long seqNum) {
+        unsentLogonSeqNum = Long.MAX_VALUE;
         nextExpectedSeqNum = seqNum;
     }
 
@@ -79,15 +84,24 @@ final class MessageSender {
             // A reset in the middle of a connection is about to take the numbers of these.
             appendMessages(reader);
         }
-        MessageStore store = server.getState(session.getAccount()).getMessageStore();
-        reader = new StoredMessageReader(store, server.getReplica().getOutputLog(), this::schedule);
+        reader = new StoredMessageReader(
+                server.getReplica().getStateMachine(),
+                server.getState(session.getAccount()),
+                server.getBlockLoader(),
+                this::schedule);
         nextSeqNum = logonSeqNum;
+        unsentLogonSeqNum = logonSeqNum;
         resendSeqNum = NONE;
         gapStartSeqNum = NONE;
     }
 
     /** Resends the messages from {@code beginSeqNum} to {@code endSeqNum} that have been sent, ahead of new ones. */
     void resend(long beginSeqNum, long endSeqNum) {
+        if (unsentLogonSeqNum != NONE) {
+            deferredBeginSeqNum = Math.min(deferredBeginSeqNum, beginSeqNum);
+            deferredEndSeqNum = Math.max(deferredEndSeqNum, endSeqNum);
+            return;
+        }
         long lastSeqNum = Math.min(endSeqNum, nextSeqNum - 1);
         if (beginSeqNum > lastSeqNum) {
             return;
@@ -153,13 +167,20 @@ final class MessageSender {
     private void appendNewMessage(boolean possResend) {
         transport.append(formatter.format(target, nextSeqNum++, message, MessageFormatter.NOT_RESENT, possResend));
         server.getCounters().sentCount++;
-        if (nextExpectedSeqNum != NONE) {
-            // A member that expects the Logon itself has missed nothing.
-            if (nextExpectedSeqNum < nextSeqNum - 1) {
-                resend(nextExpectedSeqNum, Long.MAX_VALUE);
-            }
-            nextExpectedSeqNum = NONE;
+        if (unsentLogonSeqNum == nextSeqNum - 1) {
+            onLogonSent();
         }
+    }
+
+    private void onLogonSent() {
+        // A member that expects the Logon itself has missed nothing.
+        if (nextExpectedSeqNum != NONE && nextExpectedSeqNum < unsentLogonSeqNum) {
+            resend(nextExpectedSeqNum, Long.MAX_VALUE);
+        }
+        unsentLogonSeqNum = NONE;
+        resend(deferredBeginSeqNum, deferredEndSeqNum);
+        deferredBeginSeqNum = Long.MAX_VALUE;
+        deferredEndSeqNum = 0;
     }
 
     private void appendResentMessage(boolean possResend) {

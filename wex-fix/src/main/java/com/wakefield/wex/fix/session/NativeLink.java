@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
@@ -28,6 +29,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,15 +45,17 @@ final class NativeLink implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(NativeLink.class);
 
     /**
-     * The FIX gateway cancels on disconnect itself. The partitions do so this much later, in case its shard is down.
+     * The partitions cancel on disconnect if the shard is down. They cannot tell that from a link that is moving to
+     * another order gateway or FIX node, which takes less than this.
      */
-    private static final int CANCEL_ON_DISCONNECT_MARGIN_MS = 5_000;
-
+    private static final int MIN_NATIVE_GRACE_PERIOD_MS = 5_000;
     /** A drop copy may replay a whole day, behind which orders must not queue. */
     private static final int MAX_DROP_COPY_BACKLOG_BYTES = 64 * 1024;
 
+    /** A mass cancel with a Side sends one cancel for each order at once. */
     private static final ConnectionOptions OPTIONS =
-            new ConnectionOptions(32 * 1024, 64 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
+            new ConnectionOptions(32 * 1024, 512 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
+
     private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
@@ -65,6 +69,7 @@ final class NativeLink implements ConnectionHandler {
     private final Timer retryTimer;
     private final Timer readTimer;
     private final CancelWatchdog watchdog;
+    private final LostOrders lostOrders;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
     private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
@@ -79,7 +84,6 @@ final class NativeLink implements ConnectionHandler {
     private long firstRequestId;
     private long lastCancelRequestId;
     private long connectNs;
-    private int timeoutCount;
     private int usedLoginNumber;
     private boolean loggedIn;
 
@@ -91,6 +95,7 @@ final class NativeLink implements ConnectionHandler {
         this.retryTimer = server.getLoop().createTimer(this::logIn);
         this.readTimer = server.getLoop().createTimer(this::updateReading);
         this.watchdog = new CancelWatchdog(server.getLoop(), this::awaitsCancelAnswer);
+        this.lostOrders = new LostOrders(server.getInputs(), account.session());
         this.maxBacklogBytes =
                 account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
         this.replayEndsByPartition = new long[server.getDirectory().getPartitionCount()];
@@ -137,6 +142,7 @@ final class NativeLink implements ConnectionHandler {
     void close() {
         loggedIn = false;
         retryTimer.cancel();
+        lostOrders.clear();
         if (prober != null) {
             prober.stop();
             prober = null;
@@ -149,7 +155,6 @@ final class NativeLink implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection opened) {
-        timeoutCount = 0;
         if (account.protocol().isTrading()) {
             prober = new LinkProber(server.getLoop(), opened, () -> {});
             prober.start();
@@ -161,9 +166,7 @@ final class NativeLink implements ConnectionHandler {
         state.getStreamPositions().appendResumeMessages(opened);
         int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
                 ? CancelOnDisconnect.OFF
-                : Math.min(
-                        state.getCancelOnDisconnectMs() + CANCEL_ON_DISCONNECT_MARGIN_MS,
-                        CancelOnDisconnect.MAX_GRACE_PERIOD_MS);
+                : Math.max(state.getCancelOnDisconnectMs(), MIN_NATIVE_GRACE_PERIOD_MS);
         opened.append(new LoginEncoder())
                 .tradingDay(server.getDirectory().getTradingDay())
                 .loginNumber(state.getLoginNumber())
@@ -186,6 +189,9 @@ final class NativeLink implements ConnectionHandler {
                 LinkProbeReplyDecoder reply = frame.decode(new LinkProbeReplyDecoder());
                 requireNonNull(prober).onReply(reply.timeNs(), reply.maxQueuedNs(), source.getArrivalNs());
             }
+            case FixSymbolRouteDecoder.TEMPLATE_ID ->
+                lostOrders.onRouteConfirmed(
+                        frame.decode(new FixSymbolRouteDecoder()).symbol());
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
             case LoginRejectedDecoder.TEMPLATE_ID ->
                 usedLoginNumber = frame.decode(new LoginRejectedDecoder()).loginNumber();
@@ -204,11 +210,6 @@ final class NativeLink implements ConnectionHandler {
                     "{} cannot log in at an order gateway: {}",
                     account.credentials(),
                     LinkErrors.describeError(reason, message));
-        }
-        timeoutCount = reason == DisconnectReason.TIMEOUT ? timeoutCount + 1 : 0;
-        if (timeoutCount >= server.getDirectory().getGatewayCount()
-                && server.getState(account).getPendingRequestCount() > 0) {
-            server.handOverIfCutOff();
         }
         gatewayIndex++;
         retryTimer.schedule(retryDelayNs);
@@ -246,22 +247,29 @@ final class NativeLink implements ConnectionHandler {
         state.forEachPendingRequest((request, firstLoginNumber) -> {
             if (Requests.isCancel(request.action())) {
                 send(request, firstLoginNumber, 0);
+            } else {
+                lostOrders.add(request);
             }
         });
-        finishReplayIfComplete();
+        answerLostOrders(IntStream.range(0, replayEndsByPartition.length)
+                .filter(partition -> !replayingPartitions.get(partition)));
         server.onMessage(state);
     }
 
     private void advanceReplay(int partition, long reportSequence) {
         if (replayingPartitions.get(partition) && reportSequence >= replayEndsByPartition[partition]) {
             replayingPartitions.clear(partition);
-            finishReplayIfComplete();
+            answerLostOrders(IntStream.of(partition));
         }
     }
 
-    private void finishReplayIfComplete() {
+    private void answerLostOrders(IntStream replayedPartitions) {
         if (loggedIn && replayingPartitions.isEmpty()) {
             server.getInputs().appendCaughtUp(account.session(), firstRequestId);
+            lostOrders.clear();
+        } else if (loggedIn) {
+            replayedPartitions.forEach(
+                    partition -> lostOrders.onPartitionReplayed(requireNonNull(connection), partition));
         }
     }
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Requests;
@@ -23,7 +24,8 @@ import java.util.function.Consumer;
  * int64   timeNs, on the primary's monotonic clock: when the data should arrive, or when the reply was sent
  * </pre>
  *
- * Frames need no authentication, because a sender can only add to the wait of its own orders.
+ * Frames need no authentication, because a sender can only add to the wait of its own orders, and is disconnected if it
+ * sends more frames than a proxy would.
  */
 final class ProxyLink implements LinkProber.Link {
     private static final byte VERSION_1 = (byte) 0xF1;
@@ -40,6 +42,10 @@ final class ProxyLink implements LinkProber.Link {
     /** Only a peer that sends probes without reading the replies exceeds this. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
 
+    // Twice what a LinkProber sends: at its start, and after that.
+    private static final int MAX_INITIAL_PROBE_COUNT = 8;
+    private static final long MIN_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
+
     private final EventLoop loop;
     private final ByteConnection connection;
     private final ArrivalEstimator arrivalEstimator;
@@ -51,6 +57,9 @@ final class ProxyLink implements LinkProber.Link {
     private long queuedNs;
     private long expectedArrivalNs = NO_TIME;
     private long lastInputNs;
+    private long nextProbeNs;
+    /** A proxy waits for each reply, so one read has at most one probe. */
+    private boolean hasReadProbe;
 
     /** {@code handler} gets the payloads of {@code connection}, up to {@code inputCapacity} bytes at a time. */
     ProxyLink(
@@ -63,6 +72,7 @@ final class ProxyLink implements LinkProber.Link {
         this.connection = connection;
         this.arrivalEstimator = arrivalEstimator;
         this.handler = handler;
+        this.nextProbeNs = loop.getNowNs() - MAX_INITIAL_PROBE_COUNT * MIN_PROBE_INTERVAL_NS;
         this.prober = new LinkProber(loop, this, () -> {});
         this.payload = ByteBuffer.allocate(inputCapacity);
     }
@@ -100,6 +110,7 @@ final class ProxyLink implements LinkProber.Link {
     /** Consumes {@code input} apart from an incomplete header. An invalid header closes the connection. */
     void decodeInput(ByteBuffer input) {
         lastInputNs = loop.getNowNs();
+        hasReadProbe = false;
         while (!connection.isClosed() && input.remaining() >= (remainingLength > 0 ? 1 : HEADER_LENGTH)) {
             if (remainingLength > 0) {
                 deliverPayload(input);
@@ -127,11 +138,13 @@ final class ProxyLink implements LinkProber.Link {
         int length = input.getChar();
         long waitNs = MICROSECONDS.toNanos(input.getChar());
         long timeNs = input.getLong();
-        if (type == DATA) {
+        if (type == DATA && length > 0) {
             remainingLength = length;
             queuedNs = waitNs;
             expectedArrivalNs = Math.max(timeNs, loop.getNowNs() - MAX_DELAY_NS);
-        } else if (type == PROBE && connection.getPendingBytes() < MAX_PENDING_BYTES) {
+        } else if (type == PROBE && acceptsProbe()) {
+            hasReadProbe = true;
+            nextProbeNs += MIN_PROBE_INTERVAL_NS;
             appendHeader(PROBE_REPLY, 0, loop.getNowNs() - arrivalEstimator.getArrivalNs(), loop.getNowNs());
             connection.flush();
         } else if (type == PROBE_REPLY && prober.isAwaitingReply()) {
@@ -140,6 +153,10 @@ final class ProxyLink implements LinkProber.Link {
             return false;
         }
         return true;
+    }
+
+    private boolean acceptsProbe() {
+        return !hasReadProbe && loop.getNowNs() >= nextProbeNs && connection.getPendingBytes() < MAX_PENDING_BYTES;
     }
 
     private void deliverPayload(ByteBuffer input) {

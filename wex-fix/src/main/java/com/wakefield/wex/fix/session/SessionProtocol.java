@@ -13,7 +13,6 @@ import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
@@ -25,9 +24,6 @@ final class SessionProtocol {
 
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(10);
 
-    /** An engine resends its messages back to back. */
-    private static final long RESENT_ORDER_TIMEOUT_NS = MILLISECONDS.toNanos(100);
-
     private final SessionServer server;
     private final EventLoop loop;
     private final ActiveSession session;
@@ -37,10 +33,11 @@ final class SessionProtocol {
     private final Heartbeats heartbeats;
     private final DeliveryProbe deliveryProbe;
     private final Timer readTimer;
-    private final Timer resendTimer;
     private final InboundGap gap = new InboundGap();
     private final InboundQueue queue = new InboundQueue();
-    private long awaitedSeqNum;
+    /** The latest SendingTime of a message that has revealed a gap. */
+    private long gapTimeMs;
+
     private long logonSeqNum;
     private long logonTimeMs;
     private long arrivalNs;
@@ -58,7 +55,6 @@ final class SessionProtocol {
         this.heartbeats = new Heartbeats(loop, session, sender, this::logOut);
         this.deliveryProbe = new DeliveryProbe(server, session, sender);
         this.readTimer = loop.createTimer(this::updateReading);
-        this.resendTimer = loop.createTimer(() -> processQueuedMessages(false));
         session.attach(this);
     }
 
@@ -74,10 +70,10 @@ final class SessionProtocol {
             gap.clear();
             queue.clear();
         } else {
-            queue.add(logon.msgSeqNum(), null, false, 0);
+            queue.add(logon.msgSeqNum(), null, 0);
             gap.onEarlyMessage(logon.msgSeqNum(), false, loop.getNowNs());
         }
-        sender.setNextExpectedSeqNum(logon.nextExpectedSeqNum());
+        sender.onLogonReceived(logon.nextExpectedSeqNum());
         session.sendLogon(logon);
         logonSeqNum = logon.msgSeqNum();
         logonTimeMs = logon.sendingTimeMs();
@@ -92,7 +88,7 @@ final class SessionProtocol {
         }
         receiveMessage(fields, transport.getArrivalNs());
         if (!queue.isEmpty()) {
-            processQueuedMessages(true);
+            processQueuedMessages();
         }
         requestMissingMessages();
         updateReading();
@@ -130,17 +126,17 @@ final class SessionProtocol {
         heartbeats.stop();
         deliveryProbe.stop();
         readTimer.cancel();
-        resendTimer.cancel();
         session.detach();
     }
 
     private void receiveMessage(Fields fields, long messageArrivalNs) {
         arrivalNs = messageArrivalNs;
-        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 0, Headers.MAX_SEQ_NUM);
+        long msgSeqNum = fields.getInteger(FIX44Tags.MsgSeqNum, 0, Long.MAX_VALUE);
         try {
             sequenceMessage(fields, msgSeqNum);
         } catch (InvalidFieldException e) {
             server.getCounters().sessionRejectCount++;
+            server.getRequestParser().parseAlias(fields, account.session()).ifPresent(server.getInputs()::appendInput);
             session.send(SessionMessages.createReject(msgSeqNum, fields, e));
             if (Headers.endsSession(e)) {
                 logOut(String.valueOf(e.getMessage()));
@@ -150,23 +146,11 @@ final class SessionProtocol {
         }
     }
 
-    /**
-     * Processes the queued messages that are now in sequence. With {@code awaitsResend}, it stops at an order that has
-     * expired in the queue, because the member is about to resend that.
-     */
-    private void processQueuedMessages(boolean awaitsResend) {
+    /** Processes the queued messages that are now in sequence. */
+    private void processQueuedMessages() {
         while (!loggingOut && !transport.isClosed()) {
             InboundQueue.Message message = queue.advanceTo(session.getNextInboundSeqNum());
             if (message == null) {
-                return;
-            }
-            if (awaitsResend
-                    && message.isOrder()
-                    && loop.getNowNs() - message.arrivalNs() > QueueDelayController.MAX_QUEUED_NS) {
-                if (awaitedSeqNum != message.seqNum() || !resendTimer.isScheduled()) {
-                    awaitedSeqNum = message.seqNum();
-                    resendTimer.schedule(RESENT_ORDER_TIMEOUT_NS);
-                }
                 return;
             }
             if (message.body() == null) {
@@ -180,11 +164,12 @@ final class SessionProtocol {
 
     private void sequenceMessage(Fields fields, long msgSeqNum) {
         char msgType = fields.getMsgType();
+        // A malformed flag must not throw here, because a message with a Reject takes its number too.
         boolean isReset = msgType == FIX44MsgTypes.SequenceReset
-                ? !fields.isSet(FIX44Tags.GapFillFlag)
-                : msgType == FIX44MsgTypes.Logon && fields.isSet(FIX44Tags.ResetSeqNumFlag);
+                ? !fields.hasField(FIX44Tags.GapFillFlag) || fields.hasValue(FIX44Tags.GapFillFlag, "N")
+                : msgType == FIX44MsgTypes.Logon && fields.hasValue(FIX44Tags.ResetSeqNumFlag, "Y");
         long expectedSeqNum = session.getNextInboundSeqNum();
-        if (fields.isSet(FIX44Tags.PossDupFlag)) {
+        if (fields.hasValue(FIX44Tags.PossDupFlag, "Y")) {
             gap.onResentMessage(loop.getNowNs());
         }
         if (isReset) {
@@ -196,7 +181,8 @@ final class SessionProtocol {
             gap.onEarlyMessage(msgSeqNum, msgType == FIX44MsgTypes.Heartbeat, loop.getNowNs());
             // Both ends would wait for each other if a ResendRequest waited for the gap to close.
             boolean isUrgent = msgType == FIX44MsgTypes.ResendRequest || msgType == FIX44MsgTypes.Logout;
-            queue.add(msgSeqNum, isUrgent ? null : fields, RequestParser.isOrder(msgType), arrivalNs);
+            queue.add(msgSeqNum, isUrgent ? null : fields, arrivalNs);
+            gapTimeMs = Math.max(gapTimeMs, fields.getEpochMilliOrZero(FIX44Tags.SendingTime));
             if (isUrgent) {
                 processMessage(msgType, fields, msgSeqNum);
             }
@@ -238,8 +224,9 @@ final class SessionProtocol {
                 session.send(null);
             }
             case FIX44MsgTypes.SequenceReset -> {
+                fields.checkBoolean(FIX44Tags.GapFillFlag);
                 session.setNextInboundSeqNum(
-                        fields.getInteger(FIX44Tags.NewSeqNo, session.getNextInboundSeqNum(), Headers.MAX_SEQ_NUM));
+                        fields.getInteger(FIX44Tags.NewSeqNo, session.getNextInboundSeqNum(), Long.MAX_VALUE));
                 session.send(null);
             }
             case FIX44MsgTypes.Logon -> onRepeatedLogon(Logon.parse(fields, refusedTag));
@@ -271,9 +258,10 @@ final class SessionProtocol {
     }
 
     private void journalRequest(Fields fields, long msgSeqNum, int refusedTag) {
-        if (fields.isSet(FIX44Tags.PossDupFlag)) {
+        if (fields.isSet(FIX44Tags.PossDupFlag) || fields.isSet(FIX44Tags.PossResend)) {
             long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
             Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
+            arrivalNs -= Headers.getResendAgeNs(fields, gapTimeMs);
         }
         batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
         batchArrivalNs = transport.getSocketArrivalNs();

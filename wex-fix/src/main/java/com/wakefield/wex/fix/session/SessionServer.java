@@ -7,9 +7,11 @@ import com.wakefield.wex.fix.message.MessageFormatter;
 import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.MessageValidator;
 import com.wakefield.wex.fix.message.RequestParser;
+import com.wakefield.wex.fix.state.BlockLoader;
 import com.wakefield.wex.fix.state.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class SessionServer implements FixState.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SessionServer.class);
 
+    private static final String NO_DESCRIPTOR_TEXT =
+            "the open file limit (ulimit -n) allows no further link to an order gateway";
+
     private final EventLoop loop;
     private final Replica<FixState> replica;
     private final FixState state;
@@ -39,6 +44,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final ShardLimits limits;
     private final AdmissionControl admission;
     private final FixCounters counters;
+    private final BlockLoader blockLoader;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
     private final Set<FixConnection> connections = new LinkedHashSet<>();
     private final UnauthenticatedConnections<FixConnection> unauthenticated =
@@ -60,7 +66,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             FixDirectory directory,
             FixState.Day day,
             long maxStateBytes,
-            FixCounters counters) {
+            FixCounters counters,
+            BlockLoader blockLoader) {
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
@@ -70,6 +77,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.requestParser = new RequestParser(day.tradingDay());
         this.directory = directory;
         this.counters = counters;
+        this.blockLoader = blockLoader;
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
         if (state.getDay().tradingDay() == 0) {
@@ -117,7 +125,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     public void close() {
         state.setListener(FixState.NO_LISTENER);
         List.copyOf(connections).forEach(FixConnection::close);
-        sessions.values().forEach(ActiveSession::close);
+        for (ActiveSession session : sessions.values()) {
+            session.close();
+            loop.getNetwork().releaseDescriptor();
+        }
     }
 
     @Override
@@ -173,23 +184,15 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     ActiveSession openSession(Account account, FixConnection connection) {
         unauthenticated.remove(connection);
         ActiveSession session = sessions.get(account.session());
+        if (session == null && !loop.getNetwork().tryReserveDescriptor()) {
+            throw new ProtocolException(NO_DESCRIPTOR_TEXT);
+        }
         return session == null ? activateSession(account) : session;
     }
 
     void removeConnection(FixConnection connection) {
         connections.remove(connection);
         unauthenticated.remove(connection);
-    }
-
-    /**
-     * Call this when requests are waiting and every order gateway has timed out. A backup may still reach one. A
-     * gateway that refuses connections is down, which no handover would change.
-     */
-    void handOverIfCutOff() {
-        if (sessions.values().stream().noneMatch(session -> session.getLink().isLoggedIn())) {
-            LOG.warn("no order gateway responds to this node; handing over");
-            replica.startHandover();
-        }
     }
 
     void schedule(MessageSender sender) {
@@ -207,6 +210,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     /** Returns the applied state of a session whose creation is applied. */
     SessionState getState(Account account) {
         return requireNonNull(state.findSession(account.session()));
+    }
+
+    BlockLoader getBlockLoader() {
+        return blockLoader;
     }
 
     InputWriter getInputs() {
@@ -252,7 +259,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             if (session == null && directory.isInShard(account)) {
                 inputs.appendAccount(account, directory.getRules(account).getMemberId());
             } else if (session != null && session.getLoginNumber() > 0 && !sessions.containsKey(account.session())) {
-                activateSession(account);
+                if (loop.getNetwork().tryReserveDescriptor()) {
+                    activateSession(account);
+                } else {
+                    LOG.warn("cannot resume {}: {}", account.credentials(), NO_DESCRIPTOR_TEXT);
+                }
             }
         }
     }

@@ -26,6 +26,9 @@ public final class SocketProxy {
     /** One read can have many frames, which share one write to the member. */
     private final Timer flushTimer;
 
+    private boolean closed;
+
+    /** The caller has reserved a descriptor for the connection to {@code primaryEndpoint}. */
     public SocketProxy(EventLoop loop, Socket socket, ArrivalEstimator arrivalEstimator, Endpoint primaryEndpoint) {
         this.loop = loop;
         this.member = new FixTransport(loop, socket, arrivalEstimator, null, new MemberHandler());
@@ -42,10 +45,15 @@ public final class SocketProxy {
     }
 
     public boolean isClosed() {
-        return member.isClosed();
+        return closed;
     }
 
     public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        loop.getNetwork().releaseDescriptor();
         readTimer.cancel();
         link.stopProbes();
         member.flush();

@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -151,13 +153,21 @@ final class TlsLayer {
             operation.run();
         } catch (Exception e) {
             if (!closed) {
-                LOG.warn(
-                        "closed a FIX connection after a TLS error: {}",
-                        e.getClass().getSimpleName() + ": " + e.getMessage());
+                LOG.warn("closed a FIX connection after a TLS error: {}", describeError(e));
                 moveRecords();
                 connection.flush();
                 connection.close();
             }
         }
+    }
+
+    /** Netty's message for input that is not TLS is a dump of that input, which has the password of a Logon. */
+    private static String describeError(Throwable error) {
+        if (error instanceof NotSslRecordException) {
+            return "the peer does not speak TLS";
+        }
+        return error instanceof DecoderException && error.getCause() != null
+                ? describeError(error.getCause())
+                : error.getClass().getSimpleName() + ": " + error.getMessage();
     }
 }

@@ -40,7 +40,7 @@ final class ClOrdIds {
         return input.offset() + FixRequestInputDecoder.targetClOrdIdEncodingOffset();
     }
 
-    private static void setClOrdId(FixOrderEncoder order, DirectBuffer source, int offset) {
+    static void setClOrdId(FixOrderEncoder order, DirectBuffer source, int offset) {
         order.buffer().putBytes(order.offset() + FixOrderEncoder.clOrdIdEncodingOffset(), source, offset, LENGTH);
     }
 

@@ -13,7 +13,11 @@ public enum FixFormat {
      */
     V3(3),
 
-    /** Has the rules and the layout of {@link #V3}. */
+    /**
+     * Copies an event when the drop copy's own login reports it, repeats every unconfirmed report after a reset,
+     * numbers rejects from the time, cancels one side, finds an order by its OrderID or a refused ClOrdID, and keeps
+     * the final state of old orders.
+     */
     V4(4);
 
     public static final FixFormat CURRENT = V4;
@@ -37,5 +41,9 @@ public enum FixFormat {
 
     public int getVersion() {
         return version;
+    }
+
+    boolean isBefore(FixFormat other) {
+        return version < other.version;
     }
 }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.FixAccountInputDecoder;
+import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
 import com.wakefield.wex.protocol.codec.FixConfirmationInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
@@ -81,12 +83,14 @@ public final class FixState implements StateMachine {
     private final ReportDecoder report = new ReportDecoder();
     private Listener listener = NO_LISTENER;
     private @Nullable SessionState inputSession;
+    private long allocatedBytesAtSelection;
     private Day day = new Day(0, 0, 0, 0, 0);
     private FixFormat format = FixFormat.CURRENT;
     private int pendingRequestCount;
     private long dayStartNs;
     private long hashSeed;
     private long stateHash;
+    private boolean requiresJournalReplay;
 
     /** Returns the journal's day, whose {@code tradingDay} is 0 until it has started. */
     public Day getDay() {
@@ -161,13 +165,23 @@ public final class FixState implements StateMachine {
         dayStartNs = input.readLong();
         hashSeed = input.readLong();
         stateHash = input.readLong();
+        requiresJournalReplay = snapshotFormat != FixFormat.CURRENT;
+        if (requiresJournalReplay) {
+            return;
+        }
         arena.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             SessionState session =
                     addSession(new SessionState.Identity(input.readInt(), input.readLong(), input.readBoolean()), 0);
-            session.readFrom(input, snapshotFormat);
+            session.readFrom(input);
             pendingRequestCount += session.getPendingRequestCount();
         }
+    }
+
+    /** The earlier layouts lack the flags and final states of orders, the event index, and unconfirmed reports. */
+    @Override
+    public boolean requiresJournalReplay() {
+        return requiresJournalReplay;
     }
 
     @Override
@@ -184,12 +198,15 @@ public final class FixState implements StateMachine {
     }
 
     private void onInput(long timestampNs, Frame input) {
-        long allocatedBytes = arena.getNetAllocatedBytes();
-        inputSession = null;
         dispatchInput(timestampNs, input);
+        deselectSession();
+    }
+
+    private void deselectSession() {
         if (inputSession != null) {
-            inputSession.memoryBytes += arena.getNetAllocatedBytes() - allocatedBytes;
+            inputSession.memoryBytes += arena.getNetAllocatedBytes() - allocatedBytesAtSelection;
             pendingRequestCount += inputSession.getPendingRequestCount();
+            inputSession = null;
         }
     }
 
@@ -198,9 +215,13 @@ public final class FixState implements StateMachine {
             case FixRequestInputDecoder.TEMPLATE_ID ->
                 requests.onRequest(selectSession(input.decode(requestInput).session()), requestInput);
             case FixReportInputDecoder.TEMPLATE_ID ->
-                reports.onReport(
-                        selectSession(input.decode(reportInput).session()),
+                onReport(
+                        input.decode(reportInput).session(),
                         wrapPayload(input, reportInput).decode(report));
+            case FixAliasInputDecoder.TEMPLATE_ID -> {
+                FixAliasInputDecoder alias = input.decode(new FixAliasInputDecoder());
+                requests.onAlias(selectSession(alias.session()), alias);
+            }
             case FixSessionInputDecoder.TEMPLATE_ID -> onSessionInput(input);
             case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
             case FixCaughtUpInputDecoder.TEMPLATE_ID -> {
@@ -230,14 +251,47 @@ public final class FixState implements StateMachine {
             case FixStartDayInputDecoder.TEMPLATE_ID ->
                 onStartDay(input.decode(new FixStartDayInputDecoder()), timestampNs);
             case FixUpgradeInputDecoder.TEMPLATE_ID ->
-                format = getJournalFormat(
-                        input.decode(new FixUpgradeInputDecoder()).formatVersion());
+                onUpgrade(getJournalFormat(
+                        input.decode(new FixUpgradeInputDecoder()).formatVersion()));
             default -> throw input.createUnexpectedTypeException();
         }
     }
 
     private Frame wrapPayload(Frame input, MessageDecoderFlyweight decoder) {
         return payloadFrame.setVersion(input.getVersion()).wrap(input.getBuffer(), input.getPayloadOffset(decoder));
+    }
+
+    /**
+     * A report of a FIX session takes effect there first, whichever login delivers it. Its drop copies then refer to
+     * that session's message, which has the ClOrdID.
+     */
+    private void onReport(int receiver, ReportDecoder payload) {
+        SessionState source = payload.session() == receiver ? null : findSession(payload.session());
+        // The source is behind only if it was created after the drop copy had begun to read it.
+        if (source == null
+                || format.isBefore(FixFormat.V4)
+                || source.getLastSequence(payload)
+                        < requireNonNull(findSession(receiver)).getLastSequence(payload)) {
+            reports.onReport(selectSession(receiver), payload);
+        } else {
+            reports.onReport(selectSession(payload.session()), payload);
+            reports.copyReport(source, selectSession(receiver), payload);
+        }
+    }
+
+    private void onUpgrade(FixFormat newFormat) {
+        for (SessionState session : sessions) {
+            if (format == FixFormat.V2 && newFormat == FixFormat.V3) {
+                session.getMessageStore().discardUnconfirmedReports();
+            } else if (format.isBefore(FixFormat.V4) && newFormat == FixFormat.V4) {
+                // The earlier formats have copied each event when its own session got it.
+                for (StreamPosition position : session.streamPositions.toList()) {
+                    session.dropCopies.forEach(dropCopy -> dropCopy.streamPositions.set(
+                            position.session(), position.partition(), position.lastReportSequence()));
+                }
+            }
+        }
+        format = newFormat;
     }
 
     private void onSessionInput(Frame frame) {
@@ -263,7 +317,11 @@ public final class FixState implements StateMachine {
 
     private void onLink(FixLinkInputDecoder input) {
         SessionState session = selectSession(input.session());
-        boolean skipsLogins = input.usedLoginNumber() > session.loginNumber;
+        boolean isLoginNumberTaken =
+                !session.hasReplayedDay && input.usedLoginNumber() >= Math.max(1, session.loginNumber);
+        boolean skipsLogins =
+                input.usedLoginNumber() > session.loginNumber || (isLoginNumberTaken && !format.isBefore(FixFormat.V4));
+        session.hasLostHistory |= isLoginNumberTaken;
         session.loginNumber = Math.max(session.loginNumber, input.usedLoginNumber()) + 1;
         if (skipsLogins) {
             // The shard has lost its disks. A waiting mass cancel must cover the orders of the logins before that.
@@ -281,10 +339,12 @@ public final class FixState implements StateMachine {
             return;
         }
         boolean isDropCopy = Booleans.decode(input.dropCopy());
-        // Starting from the time keeps native order IDs increasing even if all three nodes lose their disks.
-        addSession(
-                new SessionState.Identity(input.session(), input.memberId(), isDropCopy),
-                NANOSECONDS.toMicros(timestampNs) + 1);
+        // Starting from the time keeps native order IDs and ExecIDs increasing even if all three nodes lose their
+        // disks.
+        long timeUs = NANOSECONDS.toMicros(timestampNs);
+        SessionState session =
+                addSession(new SessionState.Identity(input.session(), input.memberId(), isDropCopy), timeUs + 1);
+        session.ownExecIdCount = format.isBefore(FixFormat.V4) ? 0 : timeUs;
     }
 
     private void onStartDay(FixStartDayInputDecoder input, long timestampNs) {
@@ -314,8 +374,10 @@ public final class FixState implements StateMachine {
         }
     }
 
-    /** Returns the one session that the current input changes. {@link #onInput} accounts for the change. */
+    /** Returns the session that is changed next. {@link #deselectSession} accounts for the change. */
     private SessionState selectSession(int session) {
+        deselectSession();
+        allocatedBytesAtSelection = arena.getNetAllocatedBytes();
         inputSession = requireNonNull(sessionsById.get(session));
         pendingRequestCount -= inputSession.getPendingRequestCount();
         return inputSession;

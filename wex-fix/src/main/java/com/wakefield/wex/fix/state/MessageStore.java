@@ -7,6 +7,7 @@ import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.Supplier;
 import java.util.zip.Checksum;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -33,13 +34,15 @@ public final class MessageStore {
 
     private final UnsafeBuffer openBlock = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
     private final LongTable positionsByBlockNumber;
-    private final UnconfirmedReports unconfirmedReports;
+    private final Supplier<UnconfirmedReports> reportListFactory;
+    private UnconfirmedReports unconfirmedReports;
     private long firstIndex = 1;
     private long nextIndex = 1;
 
     MessageStore(Arena arena, long hashSeed) {
         positionsByBlockNumber = LongTable.createMap(arena, hashSeed);
-        unconfirmedReports = new UnconfirmedReports(arena, hashSeed);
+        reportListFactory = () -> new UnconfirmedReports(arena, hashSeed);
+        unconfirmedReports = reportListFactory.get();
     }
 
     /** Returns the offset of the slot of message {@code index} in its block. */
@@ -68,7 +71,11 @@ public final class MessageStore {
     }
 
     boolean isInOpenBlock(long index) {
-        return getBlockNumber(index) == getBlockNumber(nextIndex);
+        return isSameBlock(index, nextIndex);
+    }
+
+    static boolean isSameBlock(long index, long otherIndex) {
+        return getBlockNumber(index) == getBlockNumber(otherIndex);
     }
 
     DirectBuffer getOpenBlock() {
@@ -96,11 +103,21 @@ public final class MessageStore {
     /** Call this just before appending the reply to a Logon. */
     void onLogon(boolean resetsSeqNum, FixFormat format) {
         if (format == FixFormat.V2) {
-            nextIndex = resetsSeqNum ? 1 : nextIndex;
+            if (resetsSeqNum) {
+                nextIndex = 1;
+                discardUnconfirmedReports();
+            }
+            unconfirmedReports.onLogon(false);
         } else {
             firstIndex = resetsSeqNum ? nextIndex : firstIndex;
             unconfirmedReports.onLogon(resetsSeqNum);
         }
+    }
+
+    /** Discards what has been listed under {@link FixFormat#V2}, which repeats nothing itself. */
+    void discardUnconfirmedReports() {
+        unconfirmedReports.onConfirmation(unconfirmedReports.getEndPosition());
+        unconfirmedReports = reportListFactory.get();
     }
 
     void writeTo(DataOutput output) throws IOException {
@@ -111,14 +128,12 @@ public final class MessageStore {
         unconfirmedReports.writeTo(output);
     }
 
-    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
+    void readFrom(DataInput input) throws IOException {
         nextIndex = input.readLong();
         input.readFully(openBlock.byteArray());
         positionsByBlockNumber.readFrom(input);
-        if (snapshotFormat != FixFormat.V2) {
-            firstIndex = input.readLong();
-            unconfirmedReports.readFrom(input);
-        }
+        firstIndex = input.readLong();
+        unconfirmedReports.readFrom(input);
     }
 
     private boolean isRepeated(long seqNum) {

@@ -12,12 +12,21 @@ final class Order {
 
     private static final int FLAGS_OFFSET = FixOrderDecoder.ENCODED_LENGTH;
 
-    /** Not set in an order that was entered under {@link FixFormat#V2}. */
-    private static final int FLAGS_KNOWN = 0x80;
+    /** {@link FixFormat#V3} takes the flags of such an order for unknown. */
+    private static final int ENTERED_UNDER_V2 = 0x80;
 
     private final FixOrderDecoder decoder = new FixOrderDecoder();
     private final FixOrderEncoder encoder = new FixOrderEncoder();
     private long address;
+
+    /** Creates an order that is in no table. */
+    static Order createDetached() {
+        Order order = new Order();
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[LENGTH]);
+        order.decoder.wrap(buffer, 0);
+        order.encoder.wrap(buffer, 0);
+        return order;
+    }
 
     Order wrap(Arena arena, long newAddress) {
         address = newAddress;
@@ -39,14 +48,17 @@ final class Order {
         return encoder;
     }
 
-    void setFlags(int flags) {
-        encoder.buffer().putByte(encoder.offset() + FLAGS_OFFSET, (byte) (flags | FLAGS_KNOWN));
+    void setFlags(int flags, FixFormat format) {
+        encoder.buffer().putByte(encoder.offset() + FLAGS_OFFSET, (byte)
+                (format == FixFormat.V2 ? flags | ENTERED_UNDER_V2 : flags));
     }
 
-    /** Returns the bits of {@code flags} that may differ from the order's. */
-    int getDifferingFlags(int flags) {
+    /** Returns the bits of {@code flags} that differ from the order's, by the rules of {@code format}. */
+    int getDifferingFlags(int flags, FixFormat format) {
         int stored = decoder.buffer().getByte(decoder.offset() + FLAGS_OFFSET);
-        return (stored & FLAGS_KNOWN) == 0 ? OrderFlags.ALL : (stored ^ flags) & OrderFlags.ALL;
+        return (stored & ENTERED_UNDER_V2) != 0 && format == FixFormat.V3
+                ? OrderFlags.ALL
+                : (stored ^ flags) & OrderFlags.ALL;
     }
 
     /** Returns whether the order is in a book, or on its way there. */

@@ -16,7 +16,8 @@ final class OrderTable {
     private static final int FIRST_ALIAS_OFFSET = BitUtil.align(Order.LENGTH, Long.BYTES);
     private static final int NEXT_CLOSED_OFFSET = FIRST_ALIAS_OFFSET + Long.BYTES;
     private static final int ACCEPTANCE_SEQUENCE_OFFSET = NEXT_CLOSED_OFFSET + Long.BYTES;
-    private static final int ORDER_LENGTH = ACCEPTANCE_SEQUENCE_OFFSET + Long.BYTES;
+    private static final int FIRST_KEY_OFFSET = ACCEPTANCE_SEQUENCE_OFFSET + Long.BYTES;
+    private static final int ORDER_LENGTH = FIRST_KEY_OFFSET + Long.BYTES;
     // An alias is a ClOrdID's key and the address of the order's next alias.
     private static final int NEXT_ALIAS_OFFSET = Long.BYTES;
     private static final int ALIAS_LENGTH = 2 * Long.BYTES;
@@ -25,6 +26,8 @@ final class OrderTable {
     private final int maxClosedCount;
     private final LongTable addressesByFirstOrderId;
     private final LongTable addressesByAlias;
+    private final LongTable addressesByOrderId;
+    private final FinalStates finalStates;
     private final Order order = new Order();
     private long oldestClosedAddress;
     private long newestClosedAddress;
@@ -35,6 +38,8 @@ final class OrderTable {
         this.maxClosedCount = maxClosedCount;
         this.addressesByFirstOrderId = LongTable.createMap(arena, hashSeed);
         this.addressesByAlias = LongTable.createMap(arena, hashSeed);
+        this.addressesByOrderId = LongTable.createMap(arena, hashSeed);
+        this.finalStates = new FinalStates(arena, hashSeed);
     }
 
     /** Adds an order whose other fields are 0. {@code firstOrderId} is 0 for an order that is not forwarded. */
@@ -52,6 +57,9 @@ final class OrderTable {
     void addAlias(Order target, long key) {
         if (key != ClOrdIdSet.NO_KEY && !addressesByAlias.contains(key)) {
             addressesByAlias.put(key, target.getAddress());
+            if (getFirstKey(target) == ClOrdIdSet.NO_KEY) {
+                arena.putLong(target.getAddress() + FIRST_KEY_OFFSET, key);
+            }
             long alias = arena.allocate(ALIAS_LENGTH);
             arena.putLong(alias, key);
             arena.putLong(alias + NEXT_ALIAS_OFFSET, arena.getLong(target.getAddress() + FIRST_ALIAS_OFFSET));
@@ -69,13 +77,42 @@ final class OrderTable {
         return wrapUnlessNull(addressesByAlias.get(key));
     }
 
+    /** {@code orderId} is the OrderID of FIX: the first exchange order ID. */
+    @Nullable
+    Order findByOrderId(long orderId) {
+        return wrapUnlessNull(addressesByOrderId.get(orderId));
+    }
+
+    /** Returns the key of the first alias of {@code target}, under which {@link FinalStates} will have it. */
+    long getFirstKey(Order target) {
+        return arena.getLong(target.getAddress() + FIRST_KEY_OFFSET);
+    }
+
+    FinalStates getFinalStates() {
+        return finalStates;
+    }
+
+    long[] listFirstOrderIds() {
+        return addressesByFirstOrderId.listSortedKeys();
+    }
+
+    /** Returns the cost of {@link #listFirstOrderIds}, in slots. */
+    long getCapacity() {
+        return addressesByFirstOrderId.getCapacity();
+    }
+
+    /** Lets {@link #findByOrderId} find {@code accepted}. */
+    void indexOrderId(Order accepted) {
+        addressesByOrderId.put(accepted.read().firstExchangeOrderId(), accepted.getAddress());
+    }
+
     void setAcceptanceSequence(Order accepted, long reportSequence) {
         arena.putLong(accepted.getAddress() + ACCEPTANCE_SEQUENCE_OFFSET, reportSequence);
     }
 
     /** Passes the open orders that {@code partition} accepted after report {@code reportSequence} to {@code action}. */
     void forEachOpenOrderAcceptedAfter(int partition, long reportSequence, Consumer<Order> action) {
-        for (long firstOrderId : addressesByFirstOrderId.listSortedKeys()) {
+        for (long firstOrderId : listFirstOrderIds()) {
             Order found = findByFirstOrderId(firstOrderId);
             if (found != null
                     && found.isOpen()
@@ -106,6 +143,8 @@ final class OrderTable {
     void writeTo(DataOutput output) throws IOException {
         addressesByFirstOrderId.writeTo(output);
         addressesByAlias.writeTo(output);
+        addressesByOrderId.writeTo(output);
+        finalStates.writeTo(output);
         output.writeLong(oldestClosedAddress);
         output.writeLong(newestClosedAddress);
         output.writeInt(closedCount);
@@ -114,6 +153,8 @@ final class OrderTable {
     void readFrom(DataInput input) throws IOException {
         addressesByFirstOrderId.readFrom(input);
         addressesByAlias.readFrom(input);
+        addressesByOrderId.readFrom(input);
+        finalStates.readFrom(input);
         oldestClosedAddress = input.readLong();
         newestClosedAddress = input.readLong();
         closedCount = input.readInt();
@@ -126,6 +167,12 @@ final class OrderTable {
         long firstOrderId = order.wrap(arena, address).read().firstOrderId();
         if (firstOrderId != 0) {
             addressesByFirstOrderId.remove(firstOrderId);
+        }
+        if (addressesByOrderId.contains(order.read().firstExchangeOrderId())) {
+            addressesByOrderId.remove(order.read().firstExchangeOrderId());
+        }
+        if (getFirstKey(order) != ClOrdIdSet.NO_KEY) {
+            finalStates.add(getFirstKey(order), order.read());
         }
         long alias = arena.getLong(address + FIRST_ALIAS_OFFSET);
         while (alias != Arena.NULL) {

@@ -6,8 +6,10 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.FixCopiedMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.log.OutputAppender;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,6 +21,8 @@ final class Outbox {
     private final FixOrderMessageEncoder message = new FixOrderMessageEncoder();
     private final UnsafeBuffer buffer = Frame.allocate(message);
     private final Frame frame = new Frame().wrap(buffer, 0);
+    private final FixCopiedMessageEncoder copy = new FixCopiedMessageEncoder();
+    private final Frame copyFrame = new Frame().wrap(Frame.allocate(copy), 0);
     private final CRC32C entryChecksum = new CRC32C();
     private @Nullable OutputAppender output;
     private long timestampNs;
@@ -51,20 +55,34 @@ final class Outbox {
                 message.order().offset(), order.read().buffer(), order.read().offset(), FixOrderDecoder.ENCODED_LENGTH);
     }
 
-    void sendOrderMessage(SessionState session) {
-        // A drop copy gets reports before its first Logon. They start at MsgSeqNum 2, as after a Logon.
+    /** Returns the message's index in the session's store. */
+    long sendOrderMessage(SessionState session) {
+        // A session can get reports before its first Logon. They start at MsgSeqNum 2, as after a Logon.
         if (session.getMessageStore().getNextSeqNum() == 1) {
             send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
         }
-        sendReport(session, frame, isFill);
+        return sendReport(session, frame, isFill);
     }
 
-    /** Sends a message that a sequence reset repeats if it {@code concernsFills} or the member is logged off. */
-    void sendReport(SessionState session, Frame report, boolean concernsFills) {
+    /** Sends {@code dropCopy} a message of the session of {@code report}; see FixCopiedMessage. */
+    void sendCopy(SessionState dropCopy, ReportDecoder report, long firstIndex, long reportSequence) {
+        copy.sourceSession(report.session())
+                .partition(report.partition())
+                .firstIndex(firstIndex)
+                .reportSequence(reportSequence);
+        sendReport(dropCopy, copyFrame, true);
+    }
+
+    /**
+     * Sends a message that a sequence reset repeats, and returns its index. {@link FixFormat#V3} repeats it only if it
+     * {@code concernsFills} or the member is logged off.
+     */
+    long sendReport(SessionState session, Frame report, boolean concernsFills) {
         long index = send(session, report);
-        if (state.getFormat() != FixFormat.V2) {
-            session.getMessageStore().getUnconfirmedReports().onReport(index, concernsFills);
-        }
+        session.getMessageStore()
+                .getUnconfirmedReports()
+                .onReport(index, concernsFills || state.getFormat() != FixFormat.V3);
+        return index;
     }
 
     /** Returns the message's index in the session's store. */

@@ -26,11 +26,11 @@ final class PendingRequests {
 
     private static final int ANSWER_COUNT_OFFSET = BitUtil.align(INPUT_LENGTH, Long.BYTES);
     private static final int CANCELED_COUNT_OFFSET = ANSWER_COUNT_OFFSET + Long.BYTES;
-    private static final int V2_RECORD_LENGTH = CANCELED_COUNT_OFFSET + Long.BYTES;
-    private static final int CL_ORD_ID_KEY_OFFSET = V2_RECORD_LENGTH;
+    private static final int CL_ORD_ID_KEY_OFFSET = CANCELED_COUNT_OFFSET + Long.BYTES;
     private static final int NEXT_DUPLICATE_OFFSET = CL_ORD_ID_KEY_OFFSET + Long.BYTES;
     private static final int MASS_CANCEL_OFFSET = NEXT_DUPLICATE_OFFSET + Long.BYTES;
-    private static final int RECORD_LENGTH = MASS_CANCEL_OFFSET + Long.BYTES;
+    private static final int TARGET_KEY_OFFSET = MASS_CANCEL_OFFSET + Long.BYTES;
+    private static final int RECORD_LENGTH = TARGET_KEY_OFFSET + Long.BYTES;
 
     // A mass cancel has a second record: its first login number, then a bit for each partition that has answered.
     private static final int ANSWER_BITS_OFFSET = Long.BYTES;
@@ -112,6 +112,15 @@ final class PendingRequests {
         }
     }
 
+    /** Returns the key of the first ClOrdID of the order that a cancel or replace names. */
+    long getTargetKey() {
+        return arena.getLong(selectedAddress + TARGET_KEY_OFFSET);
+    }
+
+    void setTargetKey(long key) {
+        arena.putLong(selectedAddress + TARGET_KEY_OFFSET, key);
+    }
+
     /** Returns the login that a mass cancel names, or 0. */
     int getFirstLoginNumber() {
         long address = arena.getLong(selectedAddress + MASS_CANCEL_OFFSET);
@@ -160,23 +169,11 @@ final class PendingRequests {
         lastAddressesByClOrdIdKey.writeTo(output);
     }
 
-    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
+    void readFrom(DataInput input) throws IOException {
         addressesByRequestId.readFrom(input);
         nextRequestId = input.readLong();
         size = input.readInt();
-        if (snapshotFormat == FixFormat.V2) {
-            forEach(this::enlargeRecord);
-        } else {
-            lastAddressesByClOrdIdKey.readFrom(input);
-        }
-    }
-
-    private void enlargeRecord(FixRequestInputDecoder request) {
-        long address = arena.allocate(RECORD_LENGTH);
-        arena.getBuffer(address)
-                .putBytes(Arena.getOffset(address), request.buffer(), request.offset(), V2_RECORD_LENGTH);
-        addressesByRequestId.put(request.request().requestId(), address);
-        arena.free(selectedAddress, V2_RECORD_LENGTH);
+        lastAddressesByClOrdIdKey.readFrom(input);
     }
 
     /** Returns false if {@code partition} has answered before, as it does to each copy that names its first login. */

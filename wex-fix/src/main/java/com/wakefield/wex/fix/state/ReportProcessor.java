@@ -19,6 +19,8 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.stream.LongStream;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies native reports: it updates orders and pending requests, and sends the corresponding FIX messages. */
@@ -34,12 +36,8 @@ final class ReportProcessor {
     }
 
     void onReport(SessionState session, ReportDecoder report) {
-        if (report.reportSequence() != 0) {
-            // A login resumes from the applied positions, so it can repeat reports that were not saved yet.
-            if (report.reportSequence() <= session.streamPositions.get(report.session(), report.partition())) {
-                return;
-            }
-            session.streamPositions.set(report.session(), report.partition(), report.reportSequence());
+        if (report.reportSequence() != 0 && !tryAdvanceStream(session, report)) {
+            return;
         }
         // The second answer to a resent cancel finds no pending request, and neither does any report to a drop copy.
         FixRequestInputDecoder pending = session.pendingRequests.find(report.requestId());
@@ -51,6 +49,25 @@ final class ReportProcessor {
                     onOtherAnswer(session, report, pending);
                 }
             }
+        }
+        requests.getSideCancels().answerFinishedRequests(session);
+    }
+
+    /** Sends {@code dropCopy} the messages that {@code report} has caused in {@code source}, apart from refusals. */
+    void copyReport(SessionState source, SessionState dropCopy, ReportDecoder report) {
+        if (!tryAdvanceStream(dropCopy, report)) {
+            return;
+        }
+        long sequence = report.reportSequence();
+        switch (report.reportType()) {
+            case ACCEPTED, REPLACED, CANCELED, FILLED ->
+                outbox.sendCopy(dropCopy, report, source.events.findFirstIndex(report.partition(), sequence), sequence);
+            case NOTICE -> {
+                long newsIndex = source.events.findFirstIndex(report.partition(), sequence);
+                LongStream.rangeClosed(newsIndex, source.events.getLastIndexOfNotice(newsIndex))
+                        .forEach(index -> outbox.sendCopy(dropCopy, report, index, 0));
+            }
+            default -> {}
         }
     }
 
@@ -65,11 +82,25 @@ final class ReportProcessor {
                 refuse(session, pending, FixReason.BUSY.getCode(), 0);
             }
         });
+        session.hasReplayedDay = true;
+        requests.getSideCancels().answerFinishedRequests(session);
+    }
+
+    /** Returns false for a repeat. A login resumes from the applied positions, and a drop copy's may be ahead. */
+    private static boolean tryAdvanceStream(SessionState session, ReportDecoder report) {
+        if (report.reportSequence() <= session.getLastSequence(report)) {
+            return false;
+        }
+        session.streamPositions.set(report.session(), report.partition(), report.reportSequence());
+        return true;
     }
 
     private void onEvent(SessionState session, ReportDecoder report, @Nullable FixRequestInputDecoder pending) {
         OrderTable orders = session.getOrders(report.session());
         Order order = orders.findByFirstOrderId(report.firstOrderId());
+        boolean precedesJournal = order == null
+                && report.reportType() == ReportType.ACCEPTED
+                && !session.getIdentity().isDropCopy();
         if (order == null) {
             order = addForeignOrder(orders, report);
         }
@@ -88,13 +119,26 @@ final class ReportProcessor {
                 .liquidity(report.liquidityRaw())
                 .reason(report.reasonRaw())
                 .queuedUs(report.queuedUs());
-        if (pending != null && report.reportType() != ReportType.ACCEPTED) {
+        boolean isSideCancel = pending != null && SideCancelProcessor.isPartOfSideCancel(pending);
+        if (report.reportType() == ReportType.ACCEPTED && !session.getIdentity().isDropCopy()) {
+            orders.indexOrderId(order);
+        } else if (isSideCancel) {
+            message.reason(Reason.MASS_CANCEL.value());
+        } else if (pending != null) {
             ClOrdIds.copyIdToOrig(order.read(), message);
             ClOrdIds.copyId(pending, order.update());
         }
-        sendEvent(session, order);
+        byte side = order.read().side();
+        long index = sendEvent(session, order, isSideCancel);
+        if (!session.getIdentity().isDropCopy()) {
+            session.events.addEvent(report.partition(), report.reportSequence(), index);
+        }
         if (pending != null) {
             requests.completeRequest(session);
+        }
+        if (precedesJournal) {
+            session.hasLostHistory = true;
+            requests.getSideCancels().onReplayedOrder(session, report.firstOrderId(), report.symbol(), side);
         }
     }
 
@@ -104,27 +148,35 @@ final class ReportProcessor {
         String text = "partition " + notice.partition() + " has lost data: its reports after ExecID " + notice.session()
                 + "-" + notice.partition() + "-" + lastSurvivingSequence
                 + " are void, and its open orders are canceled";
-        outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
+        long newsIndex = outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
+        MutableLong lastIndex = new MutableLong(newsIndex);
         session.getOrders(notice.session())
                 .forEachOpenOrderAcceptedAfter(notice.partition(), lastSurvivingSequence, order -> {
                     order.update().status((byte) OrdStatusValues.Canceled).leavesQuantity(0);
                     outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.Canceled)
                             .reason(notice.reasonRaw())
                             .execSequence(++session.ownExecIdCount);
-                    sendEvent(session, order);
+                    lastIndex.set(sendEvent(session, order, false));
                 });
+        session.events.addNotice(notice.partition(), notice.reportSequence(), newsIndex, lastIndex.get());
     }
 
-    /** Completes the started execution report with {@code order}, and sends it to the session and its drop copies. */
-    private void sendEvent(SessionState session, Order order) {
+    /** Completes the started execution report with {@code order}, sends it, and returns its index. */
+    private long sendEvent(SessionState session, Order order, boolean isSideCancel) {
         outbox.setOrder(order);
-        outbox.sendOrderMessage(session);
-        for (int index = 0; index < session.dropCopies.size(); index++) {
-            outbox.sendOrderMessage(session.dropCopies.get(index));
+        long index = outbox.sendOrderMessage(session);
+        if (state.getFormat().isBefore(FixFormat.V4)) {
+            session.dropCopies.forEach(outbox::sendOrderMessage);
         }
         if (!order.isOpen()) {
-            session.getOrders(order.read().session()).retainClosedOrder(order);
+            closeOrder(session, order, isSideCancel);
         }
+        return index;
+    }
+
+    private static void closeOrder(SessionState session, Order order, boolean isSideCancel) {
+        session.sideCancels.onOrderClosed(order.read().firstOrderId(), isSideCancel);
+        session.getOrders(order.read().session()).retainClosedOrder(order);
     }
 
     private void onOtherAnswer(SessionState session, ReportDecoder report, FixRequestInputDecoder pending) {
@@ -158,6 +210,10 @@ final class ReportProcessor {
     }
 
     private void refuse(SessionState session, FixRequestInputDecoder pending, short reason, int queuedUs) {
+        if (SideCancelProcessor.isPartOfSideCancel(pending)) {
+            requests.completeRequest(session);
+            return;
+        }
         RequestDecoder request = pending.request();
         OrderTable orders = session.getOwnOrders();
         boolean isEnter = request.action() == Action.ENTER;
@@ -168,12 +224,17 @@ final class ReportProcessor {
                     .status((byte) OrdStatusValues.Rejected)
                     .leavesQuantity(0);
         }
+        if (order == null
+                && request.action() != Action.MASS_CANCEL
+                && !state.getFormat().isBefore(FixFormat.V4)) {
+            order = requests.restoreTarget(session, pending);
+        }
         // Only an ExecutionReport has QueuedMicros.
         requests.startReject(session, pending, order, reason)
                 .queuedUs(isEnter && state.getFormat() != FixFormat.V2 ? queuedUs : 0);
         outbox.sendOrderMessage(session);
         if (isEnter) {
-            orders.retainClosedOrder(requireNonNull(order));
+            closeOrder(session, requireNonNull(order), false);
         }
         requests.completeRequest(session);
     }

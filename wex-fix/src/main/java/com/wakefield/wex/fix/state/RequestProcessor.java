@@ -14,12 +14,14 @@ import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies members' application messages: it refuses each, or turns it into a native request. */
@@ -27,17 +29,23 @@ final class RequestProcessor {
     private static final short NO_REASON = 0;
     private static final int NO_TAG = 0;
 
-    // Past its limit, a session's IDs can still name orders, up to this fraction of its used ones.
+    // The IDs that a session has not used up can still name orders, up to this fraction of its used ones.
     private static final int UNRECORDED_ALIAS_DIVISOR = 20;
     private static final int MIN_UNRECORDED_ALIAS_LIMIT = 1_000;
 
     private final FixState state;
     private final Outbox outbox;
+    private final SideCancelProcessor sideCancels;
     private final PendingRequests.DuplicateHandler duplicateHandler = this::answerDuplicate;
 
     RequestProcessor(FixState state, Outbox outbox) {
         this.state = state;
         this.outbox = outbox;
+        this.sideCancels = new SideCancelProcessor(outbox, this);
+    }
+
+    SideCancelProcessor getSideCancels() {
+        return sideCancels;
     }
 
     void onRequest(SessionState session, FixRequestInputDecoder input) {
@@ -57,6 +65,12 @@ final class RequestProcessor {
         }
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
+        if (session.hasLostHistory
+                && Booleans.decode(input.possResend())
+                && !Requests.isCancel(action)
+                && !isBeforeV4()) {
+            reason = FixReason.UNVERIFIABLE_RESEND.getCode();
+        }
         // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as no new order can follow.
         long key = ClOrdIdSet.NO_KEY;
         if (!session.exceededMemoryShare && clOrdId.size() < state.getDay().maxClOrdIdCount()) {
@@ -72,6 +86,15 @@ final class RequestProcessor {
         }
     }
 
+    void onAlias(SessionState session, FixAliasInputDecoder input) {
+        Order order =
+                findOrder(session, input.buffer(), input.offset() + FixAliasInputDecoder.targetClOrdIdEncodingOffset());
+        if (order != null) {
+            addRefusedClOrdId(
+                    session, input.buffer(), input.offset() + FixAliasInputDecoder.clOrdIdEncodingOffset(), order);
+        }
+    }
+
     /** Removes the selected pending request, whose answer has been sent, and answers its duplicates. */
     void completeRequest(SessionState session) {
         session.pendingRequests.removeSelected(session, duplicateHandler);
@@ -79,10 +102,15 @@ final class RequestProcessor {
 
     /** Cancels all orders of {@code session} with a mass cancel that has no ClOrdID and gets no report. */
     void cancelAllOrders(SessionState session) {
+        forwardOwnCancel(session, Action.MASS_CANCEL, 0, Symbols.ALL);
+    }
+
+    /** Forwards a cancel or mass cancel that has neither a MsgType nor a ClOrdID. */
+    void forwardOwnCancel(SessionState session, Action action, long firstOrderId, long symbol) {
         FixRequestInputEncoder encoder = new FixRequestInputEncoder();
         Frame input = new Frame().wrap(Frame.allocate(encoder), 0);
-        encoder.request().action(Action.MASS_CANCEL);
-        forward(session, input.decode(new FixRequestInputDecoder()), ClOrdIdSet.NO_KEY, 0, Symbols.ALL);
+        encoder.request().action(action);
+        forward(session, input.decode(new FixRequestInputDecoder()), ClOrdIdSet.NO_KEY, firstOrderId, symbol);
     }
 
     /**
@@ -125,7 +153,7 @@ final class RequestProcessor {
                 symbol == Symbols.ALL
                         ? MassCancelRequestTypeValues.CancelAllOrders
                         : MassCancelRequestTypeValues.CancelOrdersForASecurity);
-        ClOrdIds.copyId(input, message.order().symbol(symbol));
+        ClOrdIds.copyId(input, message.order().symbol(symbol).side(input.side()));
         return message;
     }
 
@@ -156,9 +184,7 @@ final class RequestProcessor {
         orders.addAlias(order, key);
         describeRejectedOrder(input, order.update());
         ClOrdIds.copyId(input, order.update());
-        if (!isV2()) {
-            order.setFlags(input.request().flags());
-        }
+        order.setFlags(input.request().flags(), state.getFormat());
         if (reason == NO_REASON) {
             order.update()
                     .status((byte) OrdStatusValues.PendingNew)
@@ -172,12 +198,14 @@ final class RequestProcessor {
 
     private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         Order order = findTarget(session, input);
+        // The ID names the order even if the request fails, so a cancel works behind a replace that gets busy.
+        if (order != null && (order.isOpen() || !isBeforeV4())) {
+            addAlias(session, input, order, key);
+        }
         if (order == null || !order.isOpen()) {
             sendReject(session, input, order, (order == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
             return;
         }
-        // The ID names the order even if the request fails, so a cancel works behind a replace that gets busy.
-        session.getOwnOrders().addAlias(order, key == ClOrdIdSet.NO_KEY ? createUnrecordedKey(session, input) : key);
         int changedTag = input.request().action() == Action.REPLACE ? findChangedTag(input, order) : NO_TAG;
         if (reason != NO_REASON) {
             sendReject(session, input, order, reason);
@@ -192,17 +220,38 @@ final class RequestProcessor {
                     key,
                     order.read().firstOrderId(),
                     order.read().symbol());
+            session.pendingRequests.setTargetKey(session.getOwnOrders().getFirstKey(order));
+        }
+    }
+
+    private void addAlias(SessionState session, FixRequestInputDecoder input, Order order, long key) {
+        if (key != ClOrdIdSet.NO_KEY) {
+            session.getOwnOrders().addAlias(order, key);
+        } else if (isBeforeV4()) {
+            session.getOwnOrders().addAlias(order, createUnrecordedKey(session, input));
+        } else {
+            addRefusedClOrdId(session, input.buffer(), ClOrdIds.getOffset(input), order);
         }
     }
 
     private long createUnrecordedKey(SessionState session, FixRequestInputDecoder input) {
-        int limit = Math.max(MIN_UNRECORDED_ALIAS_LIMIT, session.usedClOrdIds.size() / UNRECORDED_ALIAS_DIVISOR);
+        int limit = getUnrecordedAliasLimit(session);
         boolean isAllowed = input.request().action() == Action.CANCEL ? isV2() : session.unrecordedAliasCount++ < limit;
         return isAllowed ? selectClOrdId(session, input).createKey() : ClOrdIdSet.NO_KEY;
     }
 
+    private static void addRefusedClOrdId(SessionState session, DirectBuffer buffer, int offset, Order order) {
+        session.refusedClOrdIds.add(buffer, offset, order.read().firstOrderId(), getUnrecordedAliasLimit(session));
+    }
+
+    private static int getUnrecordedAliasLimit(SessionState session) {
+        return Math.max(MIN_UNRECORDED_ALIAS_LIMIT, session.usedClOrdIds.size() / UNRECORDED_ALIAS_DIVISOR);
+    }
+
     private void onMassCancel(SessionState session, FixRequestInputDecoder input, long key, short reason) {
-        if (reason == NO_REASON) {
+        if (reason == NO_REASON && SideCancelProcessor.isSideCancel(input)) {
+            sideCancels.onRequest(session, input, key);
+        } else if (reason == NO_REASON) {
             forward(session, input, key, 0, input.request().symbol());
         } else {
             sendReject(session, input, null, reason);
@@ -214,6 +263,9 @@ final class RequestProcessor {
         Order order = isNewOrder
                 ? selectClOrdId(session, input).findOrder(session.getOwnOrders())
                 : findTarget(session, input);
+        if (order == null && input.request().action() != Action.MASS_CANCEL && !isBeforeV4()) {
+            order = restoreOldOrder(session, input);
+        }
         if (isNewOrder && order != null && Booleans.decode(input.possResend())) {
             outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
             outbox.setOrder(order);
@@ -221,6 +273,34 @@ final class RequestProcessor {
         } else {
             sendReject(session, input, order, FixReason.DUPLICATE_CL_ORD_ID.getCode());
         }
+    }
+
+    /**
+     * Returns the final state of the order that {@code duplicate} names, if that was accepted and is no longer held.
+     */
+    private @Nullable Order restoreOldOrder(SessionState session, FixRequestInputDecoder duplicate) {
+        int offset = duplicate.request().action() == Action.ENTER
+                ? ClOrdIds.getOffset(duplicate)
+                : ClOrdIds.getTargetOffset(duplicate);
+        Order order = createDetachedOrder(duplicate, offset);
+        session.usedClOrdIds
+                .select(duplicate.buffer(), offset, state.getFormat())
+                .copyFinalState(session.getOwnOrders(), order.update());
+        return order.read().status() == OrdStatusValues.Rejected ? null : order;
+    }
+
+    /** Returns the final state of the target of the selected request {@code pending}, which is no longer held. */
+    Order restoreTarget(SessionState session, FixRequestInputDecoder pending) {
+        Order order = createDetachedOrder(pending, ClOrdIds.getTargetOffset(pending));
+        session.getOwnOrders().getFinalStates().copyTo(session.pendingRequests.getTargetKey(), order.update());
+        return order;
+    }
+
+    private static Order createDetachedOrder(FixRequestInputDecoder input, int clOrdIdOffset) {
+        Order order = Order.createDetached();
+        describeRejectedOrder(input, order.update());
+        ClOrdIds.setClOrdId(order.update(), input.buffer(), clOrdIdOffset);
+        return order;
     }
 
     private void onStatusRequest(SessionState session, FixRequestInputDecoder input) {
@@ -258,9 +338,20 @@ final class RequestProcessor {
     }
 
     private @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
-        return session.usedClOrdIds
-                .select(input.buffer(), ClOrdIds.getTargetOffset(input), state.getFormat())
-                .findOrder(session.getOwnOrders());
+        Order order = findOrder(session, input.buffer(), ClOrdIds.getTargetOffset(input));
+        return order == null ? session.getOwnOrders().findByOrderId(input.targetOrderId()) : order;
+    }
+
+    private @Nullable Order findOrder(SessionState session, DirectBuffer buffer, int offset) {
+        UsedClOrdIds clOrdId = session.usedClOrdIds.select(buffer, offset, state.getFormat());
+        Order order = clOrdId.findOrder(session.getOwnOrders());
+        return order != null || clOrdId.isUsed()
+                ? order
+                : session.getOwnOrders().findByFirstOrderId(session.refusedClOrdIds.findFirstOrderId(buffer, offset));
+    }
+
+    private boolean isBeforeV4() {
+        return state.getFormat().isBefore(FixFormat.V4);
     }
 
     private boolean isV2() {
@@ -268,7 +359,7 @@ final class RequestProcessor {
     }
 
     /** Returns a tag that {@code replace} cannot change, but in which it differs from {@code order}. */
-    private static int findChangedTag(FixRequestInputDecoder replace, Order order) {
+    private int findChangedTag(FixRequestInputDecoder replace, Order order) {
         if (replace.request().symbol() != order.read().symbol()) {
             return FIX44Tags.Symbol;
         }
@@ -281,7 +372,8 @@ final class RequestProcessor {
         if (replace.timeInForce() != order.read().timeInForce()) {
             return FIX44Tags.TimeInForce;
         }
-        int changedFlags = order.getDifferingFlags(replace.request().flags()) & replace.statedFlags();
+        int changedFlags =
+                order.getDifferingFlags(replace.request().flags(), state.getFormat()) & replace.statedFlags();
         if (changedFlags == OrderFlags.NONE) {
             return NO_TAG;
         }

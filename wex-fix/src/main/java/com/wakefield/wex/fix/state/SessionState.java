@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.StreamPositions;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -17,6 +18,10 @@ public final class SessionState {
 
     final UsedClOrdIds usedClOrdIds;
     final PendingRequests pendingRequests;
+    final RefusedClOrdIds refusedClOrdIds;
+    final EventIndex events;
+    final SideCancels sideCancels;
+    final SideIndex sideIndex = new SideIndex();
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
     long nextInboundSeqNum = 1;
@@ -28,6 +33,10 @@ public final class SessionState {
     int loginNumber;
     int cancelOnDisconnectMs;
     boolean exceededMemoryShare;
+    /** Whether the partitions know logins of this session that the journal lacks. */
+    boolean hasLostHistory;
+    /** Whether a login has replayed the streams of all partitions. */
+    boolean hasReplayedDay;
 
     private final Arena arena;
     private final long hashSeed;
@@ -50,6 +59,9 @@ public final class SessionState {
         this.identity = identity;
         this.usedClOrdIds = new UsedClOrdIds(arena, hashSeed);
         this.pendingRequests = new PendingRequests(arena, hashSeed, firstRequestId);
+        this.refusedClOrdIds = new RefusedClOrdIds(arena, hashSeed);
+        this.events = new EventIndex(arena, hashSeed);
+        this.sideCancels = new SideCancels(arena, hashSeed);
         this.messageStore = new MessageStore(arena, hashSeed);
     }
 
@@ -99,7 +111,11 @@ public final class SessionState {
 
     /** Passes the unanswered native requests to {@code handler}, oldest first. */
     public void forEachPendingRequest(RequestHandler handler) {
-        pendingRequests.forEach(pending -> handler.onRequest(pending.request(), pendingRequests.getFirstLoginNumber()));
+        pendingRequests.forEach(pending -> {
+            if (!SideCancelProcessor.isSideCancel(pending)) {
+                handler.onRequest(pending.request(), pendingRequests.getFirstLoginNumber());
+            }
+        });
     }
 
     /** Returns the last applied report of each native stream. */
@@ -107,8 +123,18 @@ public final class SessionState {
         return streamPositions;
     }
 
+    /** Returns the last applied report of the stream of {@code report}, or a negative number. */
+    long getLastSequence(ReportDecoder report) {
+        return streamPositions.get(report.session(), report.partition());
+    }
+
     Identity getIdentity() {
         return identity;
+    }
+
+    /** Returns whether a partition may still replay orders from before a loss of the journal. */
+    boolean mayHaveUnknownOrders() {
+        return !hasReplayedDay && (hasLostHistory || streamPositions.toList().isEmpty());
     }
 
     OrderTable getOrders(int session) {
@@ -149,28 +175,37 @@ public final class SessionState {
         output.writeLong(lastCancelMemberTimeMs);
         output.writeLong(memoryBytes);
         output.writeBoolean(exceededMemoryShare);
+        output.writeBoolean(hasLostHistory);
+        output.writeBoolean(hasReplayedDay);
+        refusedClOrdIds.writeTo(output);
+        events.writeTo(output);
+        sideCancels.writeTo(output);
     }
 
-    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
+    void readFrom(DataInput input) throws IOException {
         nextInboundSeqNum = input.readLong();
         unrecordedAliasCount = input.readLong();
         ownExecIdCount = input.readLong();
         gracePeriodStartNs = input.readLong();
         loginNumber = input.readInt();
         cancelOnDisconnectMs = input.readInt();
-        usedClOrdIds.readFrom(input, snapshotFormat);
-        pendingRequests.readFrom(input, snapshotFormat);
-        messageStore.readFrom(input, snapshotFormat);
+        usedClOrdIds.readFrom(input);
+        pendingRequests.readFrom(input);
+        messageStore.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             streamPositions.set(input.readInt(), input.readInt(), input.readLong());
         }
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getOrders(input.readInt()).readFrom(input);
         }
-        if (snapshotFormat != FixFormat.V2) {
-            lastCancelMemberTimeMs = input.readLong();
-            memoryBytes = input.readLong();
-            exceededMemoryShare = input.readBoolean();
-        }
+
+        lastCancelMemberTimeMs = input.readLong();
+        memoryBytes = input.readLong();
+        exceededMemoryShare = input.readBoolean();
+        hasLostHistory = input.readBoolean();
+        hasReplayedDay = input.readBoolean();
+        refusedClOrdIds.readFrom(input);
+        events.readFrom(input);
+        sideCancels.readFrom(input);
     }
 }

@@ -3,30 +3,26 @@ package com.wakefield.wex.fix.state;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.replication.log.OutputLog;
-import com.wakefield.wex.replication.log.RecordBuffer;
-import org.jspecify.annotations.Nullable;
+import com.wakefield.wex.protocol.codec.FixCopiedMessageDecoder;
+import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
 
-/**
- * Reads a {@link MessageStore} without blocking the event loop: from memory if possible, else through the I/O thread.
- */
+/** Reads a {@link MessageStore} without blocking the event loop, and resolves a drop copy's references. */
 public final class StoredMessageReader {
-    private static final int RECORD_LENGTH = LogRecord.HEADER_LENGTH + MessageStore.BLOCK_LENGTH;
-    private static final long NO_POSITION = -1;
-
     private final MessageStore store;
-    private final OutputLog log;
-    private final Runnable onLoaded;
-    private @Nullable RecordBuffer loaded;
-    private long loadedPosition = NO_POSITION;
-    private boolean loading;
+    private final BlockReader ownBlocks;
+    private final IntFunction<BlockReader> readerFactory;
+    private final Int2ObjectHashMap<BlockReader> sourceBlocksBySession = new Int2ObjectHashMap<>();
+    private final FixCopiedMessageDecoder copy = new FixCopiedMessageDecoder();
+    private final FixOrderMessageDecoder event = new FixOrderMessageDecoder();
 
     /** {@code onLoaded} runs when a message that {@link #tryRead} lacked has been read from the disk. */
-    public StoredMessageReader(MessageStore store, OutputLog log, Runnable onLoaded) {
-        this.store = store;
-        this.log = log;
-        this.onLoaded = onLoaded;
+    public StoredMessageReader(FixState state, SessionState session, BlockLoader loader, Runnable onLoaded) {
+        this.store = session.getMessageStore();
+        this.readerFactory = source ->
+                new BlockReader(requireNonNull(state.findSession(source)).getMessageStore(), loader, onLoaded);
+        this.ownBlocks = readerFactory.apply(session.getSession());
     }
 
     /** Returns when {@code message}, which {@link #tryRead} has just read, was created. */
@@ -45,41 +41,28 @@ public final class StoredMessageReader {
 
     /** Points {@code message} at message {@code seqNum}. Returns false while its block is being loaded or repaired. */
     public boolean tryRead(long seqNum, Frame message) {
-        long index = store.getIndex(seqNum);
-        int frameOffset = MessageStore.getSlotOffset(index) + MessageStore.FRAME_OFFSET;
-        if (store.isInOpenBlock(index)) {
-            message.wrap(store.getOpenBlock(), frameOffset);
-            return true;
-        }
-        long position = store.getBlockPosition(index);
-        if (position != loadedPosition && !log.isCached(position)) {
-            startLoad(position);
-            return false;
-        }
-        LogRecord block =
-                position == loadedPosition ? requireNonNull(loaded).getRecord(0) : log.getCachedRecord(position);
-        message.wrap(block.getBuffer(), block.getPayloadOffset() + frameOffset);
-        return true;
+        return ownBlocks.tryRead(store.getIndex(seqNum), message)
+                && (message.getType() != FixCopiedMessageDecoder.TEMPLATE_ID || tryReadOriginal(message));
     }
 
-    private void startLoad(long position) {
-        if (loading) {
-            return;
-        }
-        if (loaded == null) {
-            loaded = new RecordBuffer(RECORD_LENGTH);
-        }
-        RecordBuffer destination = loaded;
-        loading = true;
-        loadedPosition = NO_POSITION;
-        log.readFiles(files -> destination.load(files, position, position + RECORD_LENGTH), 0, length -> {
-            loading = false;
-            if (length == 0) {
-                log.reportDamage(position);
-            } else {
-                loadedPosition = position;
-                onLoaded.run();
+    private boolean tryReadOriginal(Frame message) {
+        message.decode(copy);
+        BlockReader sourceBlocks = sourceBlocksBySession.computeIfAbsent(copy.sourceSession(), readerFactory);
+        for (long index = copy.firstIndex(); MessageStore.isSameBlock(index, copy.firstIndex()); index++) {
+            if (!sourceBlocks.tryRead(index, message)) {
+                return false;
             }
-        });
+            if (copy.reportSequence() == 0 || isCopiedEvent(message)) {
+                return true;
+            }
+        }
+        throw new IllegalStateException("the source of a drop copy lacks the message of " + copy);
+    }
+
+    private boolean isCopiedEvent(Frame message) {
+        return message.getType() == FixOrderMessageDecoder.TEMPLATE_ID
+                && message.decode(event).execSequence() == copy.reportSequence()
+                && event.partition() == copy.partition()
+                && event.symbolSequence() != 0;
     }
 }

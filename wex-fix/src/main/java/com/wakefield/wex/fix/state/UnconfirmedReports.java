@@ -5,9 +5,9 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /**
- * The messages of one session that a sequence reset must not discard: fills, and whatever arose while it was logged
- * off. It lists their indexes in the {@link MessageStore}; a <i>position</i> counts the entries of this list. A reset
- * <i>repeats</i> the entries that the member has not confirmed, in constant time and without reading them.
+ * The reports of one session that a sequence reset must not discard. It lists their indexes in the
+ * {@link MessageStore}; a <i>position</i> counts the entries of this list. A reset <i>repeats</i> the entries that the
+ * member has not confirmed, in constant time and without reading them.
  */
 public final class UnconfirmedReports {
     private final PagedLongArray messageIndexes;
@@ -32,8 +32,8 @@ public final class UnconfirmedReports {
         return confirmedEnd == getEndPosition();
     }
 
-    void onReport(long messageIndex, boolean isFill) {
-        if (isFill || !loggedOn) {
+    void onReport(long messageIndex, boolean needsConfirmation) {
+        if (needsConfirmation || !loggedOn) {
             messageIndexes.append(messageIndex);
         }
     }

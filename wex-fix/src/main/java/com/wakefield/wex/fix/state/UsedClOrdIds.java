@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.protocol.codec.FixOrderEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -63,16 +64,20 @@ final class UsedClOrdIds {
         return order == null && hasFingerprints() ? orders.findByAlias(fingerprint) : order;
     }
 
+    /** Sets the state of {@code order} to that of the old order that was entered with the ID, if there was one. */
+    void copyFinalState(OrderTable orders, FixOrderEncoder order) {
+        orders.getFinalStates()
+                .copyTo(ids.containsSelected() || !hasFingerprints() ? ids.findKey() : fingerprint, order);
+    }
+
     void writeTo(DataOutput output) throws IOException {
         fingerprints.writeTo(output);
         ids.writeTo(output);
     }
 
-    void readFrom(DataInput input, FixFormat snapshotFormat) throws IOException {
+    void readFrom(DataInput input) throws IOException {
         fingerprints.readFrom(input);
-        if (snapshotFormat != FixFormat.V2) {
-            ids.readFrom(input);
-        }
+        ids.readFrom(input);
     }
 
     private boolean hasFingerprints() {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.fix.message.MessageFormatter;
+import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -13,102 +13,182 @@ import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
+import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
-import com.wakefield.wex.transport.Clock;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The files in format-2 are from the first release: a shard's journal, its snapshot while three requests are pending,
- * and the messages that it stored. The journal has each input whose result differs in later formats.
+ * The files in format-2 and format-3 are from the first and the second release: a shard's journal, its snapshot while
+ * three requests are pending, and the messages that it stored. Each journal has the inputs whose results differ in
+ * later formats.
  */
 class ReleasedFormatTest {
-    private static final int SNAPSHOT_POSITION = 51_099;
-    private static final long FINAL_STATE_HASH = 8_230_837_124_873_060_626L;
     private static final int BUYER = 3;
+    private static final int DROP_COPY = 7;
 
-    private final List<DirectBuffer> outputBlocks = new ArrayList<>();
-    private final MessageFormatter formatter = new MessageFormatter(new EpochClock());
-    private FixState state = new FixState();
+    private final TestShard shard = new TestShard();
+
+    private enum Release {
+        FIRST("format-2", 51_099, 8_230_837_124_873_060_626L),
+        SECOND("format-3", 54_104, -9_014_547_535_460_778_766L);
+
+        private final String directory;
+        private final int snapshotPosition;
+        private final long finalStateHash;
+
+        Release(String directory, int snapshotPosition, long finalStateHash) {
+            this.directory = directory;
+            this.snapshotPosition = snapshotPosition;
+            this.finalStateHash = finalStateHash;
+        }
+
+        byte[] readFile(String name) throws IOException {
+            try (InputStream input = new GZIPInputStream(
+                    ReleasedFormatTest.class.getResourceAsStream("/" + directory + "/" + name + ".gz"))) {
+                return input.readAllBytes();
+            }
+        }
+    }
 
     @AfterEach
-    void closeState() {
-        state.close();
+    void closeShard() {
+        shard.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FIRST,false", "FIRST,true", "SECOND,false", "SECOND,true"})
+    void shouldReplayTheJournalToTheSameMessages(Release release, boolean takesSnapshot) throws IOException {
+        replayJournal(release, takesSnapshot);
+
+        assertThat(shard.getState().getStateHash()).isEqualTo(release.finalStateHash);
+        assertThat(shard.getState().getPendingRequestCount()).isZero();
+        assertThat(Stream.of(3, 4, 7, 8).flatMap(session -> shard.formatMessages(session, 1)))
+                .containsExactlyElementsOf(new String(release.readFile("messages"), ISO_8859_1)
+                        .lines()
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldReadOnlyTheDayOfAReleasedSnapshot(Release release) throws IOException {
+        shard.restoreSnapshot(release.readFile("snapshot"));
+
+        assertThat(shard.getState().getDay().tradingDay()).isEqualTo(2027_01_08);
+        assertThat(shard.getState().requiresJournalReplay()).isTrue();
     }
 
     @Test
-    void shouldReplayTheJournalToTheSameMessages() throws IOException {
-        replayJournal(0);
-
-        assertThat(state.getStateHash()).isEqualTo(FINAL_STATE_HASH);
-        assertThat(Stream.of(3, 4, 7, 8).flatMap(session -> formatMessages(session, 1)))
-                .containsExactlyElementsOf(
-                        new String(readResource("messages"), ISO_8859_1).lines().toList());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldContinueFromTheSnapshot(boolean rewritesSnapshot) throws IOException {
-        restoreSnapshot(readResource("snapshot"));
-        if (rewritesSnapshot) {
-            restoreSnapshot(writeSnapshot());
-        }
-        assertThat(state.getPendingRequestCount()).isEqualTo(3);
-
-        replayJournal(SNAPSHOT_POSITION);
-
-        assertThat(state.getStateHash()).isEqualTo(FINAL_STATE_HASH);
-        assertThat(state.getPendingRequestCount()).isZero();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldKnowEarlierClOrdIdsAndOrdersAfterTheUpgrade(boolean startsFromSnapshot) throws IOException {
-        if (startsFromSnapshot) {
-            restoreSnapshot(readResource("snapshot"));
-        }
-        replayJournal(startsFromSnapshot ? SNAPSHOT_POSITION : 0);
-        long firstSeqNum = getStore(BUYER).getNextSeqNum();
-        applyInput(Frame.encodeForVersion(
-                new FixUpgradeInputEncoder(), ProtocolVersion.CURRENT, upgrade -> upgrade.formatVersion(3)));
-        restoreSnapshot(writeSnapshot());
+    void shouldReplayTheUpgradeToTheSecondRelease() throws IOException {
+        long firstSeqNum = replayAndUpgrade(Release.FIRST, FixFormat.V3);
 
         applyRequest(Action.ENTER, "order-7", "", OrderFlags.NONE);
         applyRequest(Action.REPLACE, "states post-only", "resting", OrderFlags.POST_ONLY);
         applyRequest(Action.REPLACE, "states nothing", "states post-only", OrderFlags.NONE);
 
-        assertThat(formatMessages(BUYER, firstSeqNum))
+        assertThat(shard.formatMessages(BUYER, firstSeqNum))
                 .satisfiesExactly(
                         duplicate -> assertThat(duplicate).contains("\0015002=101\001", "\00139=4\001"),
                         refusal -> assertThat(refusal).contains("\00141=replaced\001", "tag 18"));
-        assertThat(state.getPendingRequestCount()).isEqualTo(1);
+        assertThat(shard.getState().getPendingRequestCount()).isEqualTo(1);
+        applyResetLogon(BUYER);
+        assertThat(shard.formatMessages(BUYER, 2)).hasSize(2);
     }
 
-    private void replayJournal(int startPosition) throws IOException {
-        UnsafeBuffer journal = new UnsafeBuffer(readResource("journal"));
-        LogRecord entry = new LogRecord();
-        for (int position = startPosition; position < journal.capacity(); position += entry.getLength()) {
-            state.apply(entry.wrap(journal, position), this::appendOutput);
+    @ParameterizedTest
+    @EnumSource
+    void shouldKnowEarlierClOrdIdsAndFlagsAfterTheUpgrade(Release release) throws IOException {
+        long firstSeqNum = replayAndUpgrade(release, FixFormat.CURRENT);
+
+        applyRequest(Action.ENTER, "order-7", "", OrderFlags.NONE);
+        applyRequest(Action.REPLACE, "repeats post-only", "resting", OrderFlags.POST_ONLY);
+        applyRequest(Action.REPLACE, "adds a flag", "resting", OrderFlags.CANCEL_BOTH);
+
+        assertThat(shard.formatMessages(BUYER, firstSeqNum))
+                .satisfiesExactly(
+                        duplicate -> assertThat(duplicate).contains("\0015002=101\001", "\00139=4\001"),
+                        refusal -> assertThat(refusal).contains("\00111=adds a flag\001", "tag 5005"));
+        assertThat(shard.getState().getPendingRequestCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldDeliverAFillFromBeforeTheUpgradeOnceAfterAReset(Release release) throws IOException {
+        replayJournal(release, true);
+        long sequence = requireNonNull(shard.getState().findSession(BUYER))
+                        .getStreamPositions()
+                        .get(BUYER, 0)
+                + 1;
+        Consumer<ReportEncoder> fill = report -> report.reportType(ReportType.FILLED)
+                .session(BUYER)
+                .reportSequence(sequence)
+                .symbolSequence(1)
+                .firstOrderId(1)
+                .symbol(Symbols.encode("ACME"))
+                .matchId(12_345);
+        shard.applyReport(BUYER, fill);
+
+        applyUpgrade(FixFormat.CURRENT);
+        shard.applyReport(DROP_COPY, fill);
+
+        for (int session : List.of(BUYER, DROP_COPY)) {
+            applyResetLogon(session);
+            assertThat(shard.formatMessages(session, 2))
+                    .filteredOn(message -> message.contains("\001527=12345\001"))
+                    .hasSize(1);
+            assertThat(shard.formatMessages(session, 2)).last().asString().contains("\001527=12345\001");
         }
     }
 
+    /** Returns the buyer's next MsgSeqNum. */
+    private long replayAndUpgrade(Release release, FixFormat format) throws IOException {
+        replayJournal(release, true);
+        applyUpgrade(format);
+        return shard.getStore(BUYER).getNextSeqNum();
+    }
+
+    private void applyUpgrade(FixFormat format) throws IOException {
+        shard.applyInput(Frame.encodeForVersion(
+                new FixUpgradeInputEncoder(),
+                ProtocolVersion.CURRENT,
+                upgrade -> upgrade.formatVersion(format.getVersion())));
+        shard.restoreSnapshot(shard.writeSnapshot());
+    }
+
+    private void replayJournal(Release release, boolean takesSnapshot) throws IOException {
+        UnsafeBuffer journal = new UnsafeBuffer(release.readFile("journal"));
+        LogRecord entry = new LogRecord();
+        for (int position = 0; position < journal.capacity(); position += entry.getLength()) {
+            if (takesSnapshot && position == release.snapshotPosition) {
+                shard.restoreSnapshot(shard.writeSnapshot());
+                assertThat(shard.getState().getPendingRequestCount()).isEqualTo(3);
+            }
+            shard.applyEntry(entry.wrap(journal, position));
+        }
+    }
+
+    private void applyResetLogon(int session) {
+        FixSessionInputEncoder encoder = new FixSessionInputEncoder();
+        UnsafeBuffer input = Frame.allocate(
+                encoder, SessionMessages.createLogon(30, true, 0).getBuffer().byteArray());
+        encoder.session(session).nextInboundSeqNum(2);
+        shard.applyInput(input);
+    }
+
     private void applyRequest(Action action, String clOrdId, String targetClOrdId, int flags) {
-        applyInput(Frame.encodeForVersion(
+        shard.applyInput(Frame.encodeForVersion(
                 new FixRequestInputEncoder(),
                 ProtocolVersion.CURRENT,
                 input -> input.session(BUYER)
@@ -124,75 +204,5 @@ class ReleasedFormatTest {
                         .price(Prices.parse("10"))
                         .quantity(100)
                         .flags((short) flags)));
-    }
-
-    private void applyInput(UnsafeBuffer input) {
-        UnsafeBuffer entry = new UnsafeBuffer(new byte[LogRecord.HEADER_LENGTH + input.capacity()]);
-        entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity());
-        entry.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
-        entry.putBytes(LogRecord.HEADER_LENGTH, input.byteArray());
-        state.apply(new LogRecord().wrap(entry, 0), this::appendOutput);
-    }
-
-    private long appendOutput(DirectBuffer payload, int offset, int length) {
-        UnsafeBuffer block = new UnsafeBuffer(new byte[length]);
-        block.putBytes(0, payload, offset, length);
-        outputBlocks.add(block);
-        return outputBlocks.size() - 1;
-    }
-
-    private Stream<String> formatMessages(int session, long firstSeqNum) {
-        MessageStore store = getStore(session);
-        MessageFormatter.Target target = new MessageFormatter.Target(
-                "s" + session,
-                requireNonNull(state.findSession(session)).getIdentity().isDropCopy());
-        return LongStream.range(firstSeqNum, store.getNextSeqNum()).mapToObj(seqNum -> {
-            long index = store.getIndex(seqNum);
-            DirectBuffer block = store.isInOpenBlock(index)
-                    ? store.getOpenBlock()
-                    : outputBlocks.get((int) store.getBlockPosition(index));
-            Frame message = new Frame().wrap(block, MessageStore.getSlotOffset(index) + MessageStore.FRAME_OFFSET);
-            return ISO_8859_1
-                    .decode(formatter.format(target, seqNum, message, MessageFormatter.NOT_RESENT, false))
-                    .toString();
-        });
-    }
-
-    private MessageStore getStore(int session) {
-        return requireNonNull(state.findSession(session)).getMessageStore();
-    }
-
-    private byte[] writeSnapshot() throws IOException {
-        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        state.writeSnapshot(new DataOutputStream(snapshot));
-        return snapshot.toByteArray();
-    }
-
-    private void restoreSnapshot(byte[] snapshot) throws IOException {
-        state.close();
-        state = new FixState();
-        state.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot)));
-    }
-
-    private static byte[] readResource(String name) throws IOException {
-        try (InputStream input =
-                new GZIPInputStream(ReleasedFormatTest.class.getResourceAsStream("/format-2/" + name + ".gz"))) {
-            return input.readAllBytes();
-        }
-    }
-
-    private static final class EpochClock implements Clock {
-        @Override
-        public long getMonotonicNs() {
-            return 1;
-        }
-
-        @Override
-        public long getWallClockNs() {
-            return 0;
-        }
-
-        @Override
-        public void sleepUntil(long deadlineNs) {}
     }
 }

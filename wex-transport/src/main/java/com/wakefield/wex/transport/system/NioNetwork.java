@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport.system;
 
+import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
@@ -33,6 +34,7 @@ final class NioNetwork implements Network {
     private final Queue<Runnable> connectTasks = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Runnable> pacedTasks = new ArrayDeque<>();
     private final List<NioListener> listeners = new ArrayList<>();
+    private final DescriptorBudget.Share outgoingDescriptors = DescriptorBudget.PROCESS.createShare();
 
     NioNetwork(HostResolver resolver) {
         this.resolver = resolver;
@@ -74,6 +76,16 @@ final class NioNetwork implements Network {
     }
 
     @Override
+    public boolean tryReserveDescriptor() {
+        return outgoingDescriptors.tryAcquire();
+    }
+
+    @Override
+    public void releaseDescriptor() {
+        outgoingDescriptors.release();
+    }
+
+    @Override
     public int poll(long timeoutNs) {
         int connectCount = connectTasks.isEmpty() ? 0 : connectTasks.size();
         for (int index = 0; index < connectCount; index++) {
@@ -104,6 +116,7 @@ final class NioNetwork implements Network {
             selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
             CloseHelper.quietClose(selector);
             listeners.forEach(NioListener::releaseDescriptors);
+            outgoingDescriptors.releaseAll();
         }
     }
 

@@ -1,0 +1,146 @@
+package com.wakefield.wex.fix;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FixReachabilityDecoder;
+import com.wakefield.wex.protocol.codec.FixReachabilityEncoder;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Connector;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures how many partitions this node reaches through its best order gateway. That determines its priority in the
+ * shard, and a primary hands over to a backup with a higher one. An outage that all nodes share changes nothing.
+ */
+final class ReachabilityMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(ReachabilityMonitor.class);
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
+    // Time is counted in checks, so that a pause of this process is not taken for a cut.
+    private static final int MAX_SILENT_CHECK_COUNT = 4;
+    /** A handover disconnects every member, so it waits for the other nodes to notice a shared outage. */
+    private static final int MIN_INFERIOR_CHECK_COUNT = 6;
+
+    private static final ConnectionOptions OPTIONS =
+            new ConnectionOptions(1024, 64 * 1024, CHECK_INTERVAL_NS, MAX_SILENT_CHECK_COUNT * CHECK_INTERVAL_NS);
+
+    private final EventLoop loop;
+    private final Replica<?> replica;
+    private final int tradingDay;
+    private final Credentials credentials;
+    private final Map<Endpoint, Gateway> gateways = new LinkedHashMap<>();
+    private int partitionCount;
+    private int inferiorCheckCount;
+    private boolean hasGateway;
+
+    ReachabilityMonitor(EventLoop loop, Replica<?> replica, ClusterConfig config, NodeConfig node) {
+        this.loop = loop;
+        this.credentials = config.getNodeCredentials(node);
+        this.replica = replica;
+        this.tradingDay = config.tradingDay();
+        onConfigChange(config);
+        loop.createTimer(this::checkGateways).scheduleRepeating(CHECK_INTERVAL_NS);
+    }
+
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
+    /** Returns whether an order gateway responds, and no backup is about to take over. */
+    boolean canServe() {
+        return hasGateway && inferiorCheckCount < MIN_INFERIOR_CHECK_COUNT / 2;
+    }
+
+    void onConfigChange(ClusterConfig config) {
+        List<Endpoint> endpoints = config.getNodes(NodeKind.GATEWAY).stream()
+                .map(gateway -> gateway.getEndpoint(Service.ORDER))
+                .toList();
+        for (Endpoint endpoint : List.copyOf(gateways.keySet())) {
+            if (!endpoints.contains(endpoint)) {
+                requireNonNull(gateways.remove(endpoint)).connector.close();
+            }
+        }
+        endpoints.forEach(endpoint -> gateways.computeIfAbsent(endpoint, Gateway::new));
+    }
+
+    private void checkGateways() {
+        gateways.values().forEach(Gateway::sendQuery);
+        updateCounts();
+        Optional<Integer> successor = replica.getServingRole() == ReplicaRole.PRIMARY
+                ? replica.findHigherPriorityBackupIndex()
+                : Optional.empty();
+        inferiorCheckCount = successor.isPresent() ? inferiorCheckCount + 1 : 0;
+        if (successor.isPresent() && inferiorCheckCount % MIN_INFERIOR_CHECK_COUNT == 0) {
+            LOG.warn(
+                    "handing over: a backup reaches more than {} partitions, or this node cannot read old messages",
+                    partitionCount);
+            replica.startHandover(successor.get());
+        }
+    }
+
+    private void updateCounts() {
+        hasGateway = false;
+        partitionCount = 0;
+        for (Gateway gateway : gateways.values()) {
+            if (gateway.silentCheckCount < MAX_SILENT_CHECK_COUNT) {
+                hasGateway = true;
+                partitionCount = Math.max(partitionCount, gateway.partitionCount);
+            }
+        }
+    }
+
+    private final class Gateway implements ConnectionHandler {
+        private final Connector connector;
+        private int silentCheckCount = MAX_SILENT_CHECK_COUNT;
+        private int partitionCount;
+
+        Gateway(Endpoint endpoint) {
+            connector = new Connector(loop, List.of(endpoint), OPTIONS, credentials, this);
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            sendQuery();
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            if (frame.getType() != FixReachabilityDecoder.TEMPLATE_ID) {
+                throw frame.createUnexpectedTypeException();
+            }
+            partitionCount = frame.decode(new FixReachabilityDecoder()).partitionCount();
+            silentCheckCount = 0;
+            updateCounts();
+        }
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {
+            silentCheckCount = MAX_SILENT_CHECK_COUNT;
+        }
+
+        private void sendQuery() {
+            silentCheckCount = Math.min(silentCheckCount + 1, MAX_SILENT_CHECK_COUNT);
+            if (connector.getConnection().isOpen()) {
+                connector.getConnection().append(new FixReachabilityEncoder()).tradingDay(tradingDay);
+            }
+        }
+    }
+}

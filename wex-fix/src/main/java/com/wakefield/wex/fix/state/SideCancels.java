@@ -1,0 +1,93 @@
+package com.wakefield.wex.fix.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's unanswered mass cancels with a Side. Partitions have no such request, so the shard cancels each covered
+ * order. An order belongs to the first mass cancel that covers it, and they finish in order.
+ */
+final class SideCancels {
+    private final Map<Long, Progress> progressByRequestId = new LinkedHashMap<>();
+    private final LongTable requestIdsByFirstOrderId;
+
+    /** The orders of one mass cancel. */
+    static final class Progress {
+        final long requestId;
+        int canceledCount;
+        private int openCount;
+
+        private Progress(long requestId) {
+            this.requestId = requestId;
+        }
+    }
+
+    SideCancels(Arena arena, long hashSeed) {
+        requestIdsByFirstOrderId = LongTable.createMap(arena, hashSeed);
+    }
+
+    Progress addRequest(long requestId) {
+        return progressByRequestId.computeIfAbsent(requestId, Progress::new);
+    }
+
+    /** Returns the request IDs, oldest first. */
+    Set<Long> getRequestIds() {
+        return progressByRequestId.keySet();
+    }
+
+    /** Returns false if the open order {@code firstOrderId} belongs to an earlier mass cancel. */
+    boolean tryAddOrder(long requestId, long firstOrderId) {
+        if (requestIdsByFirstOrderId.contains(firstOrderId)) {
+            return false;
+        }
+        requestIdsByFirstOrderId.put(firstOrderId, requestId);
+        requireNonNull(progressByRequestId.get(requestId)).openCount++;
+        return true;
+    }
+
+    void onOrderClosed(long firstOrderId, boolean byMassCancel) {
+        long requestId = requestIdsByFirstOrderId.get(firstOrderId);
+        if (requestId != 0) {
+            requestIdsByFirstOrderId.remove(firstOrderId);
+            Progress progress = requireNonNull(progressByRequestId.get(requestId));
+            progress.openCount--;
+            progress.canceledCount += byMassCancel ? 1 : 0;
+        }
+    }
+
+    /** Removes and returns the oldest mass cancel, if all its orders have closed. */
+    @Nullable
+    Progress pollFinished() {
+        if (progressByRequestId.isEmpty()) {
+            return null;
+        }
+        Progress oldest = progressByRequestId.values().iterator().next();
+        return oldest.openCount == 0 ? progressByRequestId.remove(oldest.requestId) : null;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        requestIdsByFirstOrderId.writeTo(output);
+        output.writeInt(progressByRequestId.size());
+        for (Progress progress : progressByRequestId.values()) {
+            output.writeLong(progress.requestId);
+            output.writeInt(progress.canceledCount);
+            output.writeInt(progress.openCount);
+        }
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        requestIdsByFirstOrderId.readFrom(input);
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            Progress progress = addRequest(input.readLong());
+            progress.canceledCount = input.readInt();
+            progress.openCount = input.readInt();
+        }
+    }
+}

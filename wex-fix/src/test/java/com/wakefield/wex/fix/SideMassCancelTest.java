@@ -1,0 +1,119 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A mass cancel with a Side. */
+class SideMassCancelTest {
+    private final TestExchange exchange = new TestExchange();
+    private final TestInitiator member = exchange.logOn("fix-1");
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @BeforeEach
+    void enterOrders() {
+        member.enterOrder("11=ACME bid");
+        member.enterOrder("11=ZETA bid|55=ZETA");
+        member.enterOrder("11=offer|54=2|44=11");
+        member.enterOrder("11=short offer|54=5|44=11");
+    }
+
+    @Test
+    void shouldCancelOneSideOfOneSymbol() {
+        member.send("35=q|11=A|530=1|55=ACME|54=1");
+
+        member.expectMessage("150=4|11=ACME bid|5002=2");
+        member.expectMessage("35=r|11=A|531=1|533=1|54=1");
+        member.send("35=q|11=B|530=1|55=ACME|54=1");
+        member.expectMessage("35=r|11=B|531=1|533=0");
+        member.expectSilence();
+    }
+
+    @Test
+    void shouldCountShortSalesAsSells() {
+        member.send("35=q|11=A|530=7|54=2");
+
+        member.expectMessage("150=4|11=offer");
+        member.expectMessage("150=4|11=short offer");
+        member.expectMessage("35=r|531=7|533=2");
+    }
+
+    @Test
+    void shouldCancelOnlyShortSales() {
+        member.send("35=q|11=A|530=7|54=5");
+
+        member.expectMessage("150=4|11=short offer");
+        member.expectMessage("35=r|533=1");
+    }
+
+    @Test
+    void shouldCoverUnansweredOrdersButNoLaterOnes() {
+        member.sendOrder("11=earlier");
+        member.send("35=q|11=A|530=1|55=ACME|54=1");
+        member.sendOrder("11=later");
+
+        member.expectMessage("150=0|11=earlier");
+        member.expectMessage("150=4|11=ACME bid");
+        member.expectMessage("150=4|11=earlier");
+        member.expectMessage("35=r|533=2");
+        member.expectMessage("150=0|11=later");
+        member.expectSilence();
+    }
+
+    @Test
+    void shouldAnswerOverlappingRequestsAfterTheLastCancelThroughFailovers() {
+        List<SimulatedProcess> replicas =
+                exchange.getProcesses(exchange.getConfig().getReplicas(1));
+        replicas.forEach(SimulatedProcess::pause);
+        member.send("35=q|11=A|530=7|54=1");
+        member.send("35=q|11=A|530=7|54=1");
+        member.send("35=q|11=B|530=1|55=ZETA|54=1");
+        member.expectMessage("150=4|11=ACME bid");
+        // These cause a snapshot.
+        for (int index = 0; index < 400; index++) {
+            member.enterOrder("11=" + index);
+        }
+
+        exchange.getConfig().getFixGateways(0).forEach(exchange::killAndRestart);
+        exchange.runForMs(1_000);
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A");
+        member.expectSilence();
+        replicas.forEach(SimulatedProcess::resume);
+
+        member.expectMessage("150=4|11=ZETA bid");
+        member.expectMessage("35=r|11=A|533=2");
+        member.expectMessage("35=r|11=A|5002=101");
+        member.expectMessage("35=r|11=B|531=1|533=0");
+        member.expectSilence();
+        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isZero();
+    }
+
+    @Test
+    void shouldWaitForTheOrdersThatARestartedShardHasYetToReplay() {
+        exchange.restartFixShardWithEmptyDisks();
+        List<SimulatedProcess> replicas =
+                exchange.getProcesses(exchange.getConfig().getReplicas(1));
+        replicas.forEach(SimulatedProcess::pause);
+        member.logOnWithReset();
+        IntStream.range(0, 3).forEach(index -> member.expectMessage("150=0|55=ACME"));
+
+        member.send("35=q|11=A|530=1|55=ZETA|54=1");
+        member.expectSilence();
+        replicas.forEach(SimulatedProcess::resume);
+
+        member.expectMessage("150=0|55=ZETA");
+        member.expectMessage("150=4|55=ZETA");
+        member.expectMessage("35=r|533=1");
+    }
+}
