@@ -1,6 +1,8 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.DiskTree;
@@ -64,6 +66,7 @@ final class DataRollover {
         listEntries(directory).stream()
                 .filter(name -> !name.equals(HaltMarker.FILE_NAME))
                 .forEach(directory::deleteTree);
+        ArchiveLocation.markIfInherited(directory);
         copyTree(dataRoot.openSubdirectory(replacementName), directory);
         // Deleting is not atomic, and a repeat must not install a partly deleted replacement.
         String temporaryName = nodeName + ".tmp";
@@ -78,6 +81,7 @@ final class DataRollover {
     void finishMove() {
         if (directory.exists(MARKER_NAME)) {
             listEntries(directory).forEach(directory::deleteTree);
+            ArchiveLocation.markIfInherited(directory);
             directory.syncDirectory();
             directory.delete(MARKER_NAME);
             directory.syncDirectory();
@@ -124,6 +128,11 @@ final class DataRollover {
     private static void copyTree(DiskTree source, DiskTree target) {
         for (String name : listEntries(source)) {
             boolean isLinked = source.tryLink(name, target);
+            if (isLinked
+                    && (name.equals(SegmentArchiver.DIRECTORY_NAME) || name.equals(ArchiveLocation.getName(source)))) {
+                // The archive may be unavailable.
+                continue;
+            }
             if (source.findSubdirectory(name).isEmpty()) {
                 source.openReadOnly(name).ifPresent(file -> {
                     try (file) {

@@ -1,7 +1,13 @@
 package com.wakefield.wex.server;
 
 import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.transport.BackgroundFailures;
+import com.wakefield.wex.transport.BackgroundFailures.Job;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +20,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.agrona.collections.MutableBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,37 +36,109 @@ final class ArchiveLink {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveLink.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("[a-z]+-[0-9a-f]{16}\\.log(\\.zst)?");
 
-    private ArchiveLink() {}
+    private final Path dataDirectory;
+    private final Optional<ArchiveRoot> root;
+    private final Disk disk;
+    private final Path link;
+
+    /** The same for each attempt, so that failures leave at most one directory. */
+    private final String archiveId = UUID.randomUUID().toString();
+
+    ArchiveLink(Path dataDirectory, Optional<ArchiveRoot> root) {
+        this.dataDirectory = dataDirectory;
+        this.root = root;
+        this.disk = new FileSystemDisk(dataDirectory);
+        this.link = dataDirectory.resolve(ArchiveLocation.getName(disk));
+    }
 
     /**
-     * Gives {@code dataDirectory} an archive that no other data directory writes to, if it has one or needs one.
-     *
-     * @param parent the directory for this replica's archives, if {@code archive_root} is set
+     * Requires that an existing archive is available, and that no other data directory writes to it. Call this before
+     * the replica starts: without its archived segments, it would create empty ones that hide them.
      */
-    static void attachArchive(Path dataDirectory, Optional<Path> parent) {
-        Path link = dataDirectory.resolve(SegmentArchiver.DIRECTORY_NAME);
+    void attachArchive() {
+        ArchiveLocation.requireMounted(disk);
         try {
-            if (Files.exists(link, LinkOption.NOFOLLOW_LINKS) && parent.isPresent()) {
-                requireDirectoryUnder(link, parent.get());
-            } else if (parent.isPresent()) {
-                // An empty data directory must neither adopt nor overwrite the segments of another journal.
-                replaceLink(link, createArchive(parent.get(), dataDirectory));
+            if (Files.exists(link) && root.isPresent()) {
+                requireDirectoryUnder(root.get().nodeDirectory());
             }
-            if (Files.isSymbolicLink(link) && Files.isDirectory(link)) {
-                claimArchive(dataDirectory, link, parent.orElse(link.toRealPath()));
+            if (Files.isSymbolicLink(link)) {
+                claimArchive(root.map(ArchiveRoot::nodeDirectory).orElse(link.toRealPath()));
                 LOG.info("the archive directory is {}", link.toRealPath());
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot link " + link + " to an archive of its own: " + e, e);
+            throw describeFailure(e);
         }
     }
 
-    private static void requireDirectoryUnder(Path link, Path parent) throws IOException {
-        if (!Files.isDirectory(link)) {
-            throw new InputException(
-                    link,
-                    "is not a directory; mount the archive, or remove the link to copy its segments from the peers");
+    /**
+     * Creates and claims archives in the background, so that one which is full, stalled or not mounted stops nothing.
+     */
+    void startMaintenance(EventLoop loop, BackgroundFailures failures) {
+        Worker worker = loop.createWorker("archive-link");
+        MutableBoolean running = new MutableBoolean();
+        Runnable finish = () -> running.set(false);
+        // The link is a separate task, which does not run if the day ends while the first waits for the archive.
+        Consumer<Optional<Path>> onPrepared = archive ->
+                failures.execute(Job.ARCHIVE, worker, () -> archive.ifPresent(this::linkArchive), finish, finish);
+        Runnable start = () -> {
+            if (!running.get()) {
+                running.set(true);
+                failures.submit(Job.ARCHIVE, worker, this::prepareArchive, onPrepared, finish);
+            }
+        };
+        loop.createTimer(start).scheduleRepeating(BackgroundFailures.RETRY_DELAY_NS);
+        start.run();
+    }
+
+    /** Returns a new archive if the data directory needs one. Otherwise it claims one that an operator has added. */
+    Optional<Path> prepareArchive() {
+        try {
+            if (root.isPresent()) {
+                root.get().requireMounted();
+            }
+            if (Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+                ArchiveLocation.requireMounted(disk);
+                if (readOwner(link).isEmpty()) {
+                    writeOwner(link);
+                }
+                return Optional.empty();
+            }
+            // An empty data directory must neither adopt nor overwrite the segments of another journal.
+            Optional<Path> parent = root.isPresent() ? root.map(ArchiveRoot::nodeDirectory) : findInheritedVolume();
+            return parent.isPresent() ? Optional.of(createArchive(parent.get())) : Optional.empty();
+        } catch (IOException e) {
+            throw describeFailure(e);
         }
+    }
+
+    void linkArchive(Path archive) {
+        try {
+            Path temporaryLink = link.resolveSibling("archive-link.tmp");
+            Files.deleteIfExists(temporaryLink);
+            Files.move(Files.createSymbolicLink(temporaryLink, archive), link, StandardCopyOption.ATOMIC_MOVE);
+            disk.syncDirectory();
+            LOG.info("linked {} to {}", link, archive);
+        } catch (IOException e) {
+            throw describeFailure(e);
+        }
+    }
+
+    private Optional<Path> findInheritedVolume() throws IOException {
+        Path volume = dataDirectory.resolve(SegmentArchiver.DIRECTORY_NAME);
+        if (!ArchiveLocation.isInherited(disk) || !Files.exists(volume, LinkOption.NOFOLLOW_LINKS)) {
+            return Optional.empty();
+        }
+        if (!Files.isSymbolicLink(volume) && !FileSystemDisk.isMountPoint(volume)) {
+            throw new IOException(volume + " is no longer a mount point; mount the archive, or remove that directory");
+        }
+        return Optional.of(volume.toRealPath());
+    }
+
+    private UncheckedIOException describeFailure(IOException cause) {
+        return new UncheckedIOException("cannot link " + link + " to an archive of its own: " + cause, cause);
+    }
+
+    private void requireDirectoryUnder(Path parent) throws IOException {
         if (!Files.isDirectory(parent) || !link.toRealPath().startsWith(parent.toRealPath())) {
             throw new InputException(
                     link,
@@ -67,20 +147,22 @@ final class ArchiveLink {
         }
     }
 
-    private static void claimArchive(Path dataDirectory, Path link, Path parent) throws IOException {
+    private void claimArchive(Path parent) throws IOException {
         Path oldArchive = link.toRealPath();
-        Path ownerFile = oldArchive.resolve(OWNER_FILE_NAME);
-        if (Files.exists(ownerFile) && Files.readString(ownerFile).equals(describeOwner(dataDirectory))) {
+        String owner = readOwner(oldArchive);
+        if (owner.equals(describeOwner())
+                || (owner.isEmpty() && listSegments(oldArchive).isEmpty())) {
             return;
         }
-        Path archive = createArchive(parent, dataDirectory);
+        Path archive = createArchive(parent);
         List<String> localNames = listSegments(dataDirectory);
         for (String name : listSegments(oldArchive)) {
             if (wasArchivedFrom(localNames, name)) {
                 linkOrCopy(oldArchive.resolve(name), archive.resolve(name));
             }
         }
-        replaceLink(link, archive);
+        syncFile(archive);
+        linkArchive(archive);
         LOG.info("{} may be the archive of another data directory, so it stays unchanged", oldArchive);
     }
 
@@ -93,15 +175,30 @@ final class ArchiveLink {
                 && localNames.stream().anyMatch(name -> name.startsWith(logPrefix) && name.compareTo(archivedName) > 0);
     }
 
-    private static Path createArchive(Path parent, Path dataDirectory) throws IOException {
-        Path archive = Files.createDirectories(
-                parent.toAbsolutePath().resolve(UUID.randomUUID().toString()));
-        syncFile(Files.writeString(archive.resolve(OWNER_FILE_NAME), describeOwner(dataDirectory)));
+    private Path createArchive(Path parent) throws IOException {
+        Path archive = Files.createDirectories(parent.toAbsolutePath().resolve(archiveId));
+        writeOwner(archive);
+        syncFile(parent);
+        if (root.isPresent()) {
+            syncFile(parent.resolve(".."));
+            syncFile(root.get().path());
+        }
         return archive;
     }
 
+    /** Returns the empty string if {@code archive} has no owner, also because writing it has failed. */
+    private static String readOwner(Path archive) throws IOException {
+        Path ownerFile = archive.resolve(OWNER_FILE_NAME);
+        return Files.exists(ownerFile) ? Files.readString(ownerFile) : "";
+    }
+
+    private void writeOwner(Path archive) throws IOException {
+        syncFile(Files.writeString(archive.resolve(OWNER_FILE_NAME), describeOwner()));
+        syncFile(archive);
+    }
+
     /** The inode tells a directory from a copy at the same path, as on another host or after a restore. */
-    private static String describeOwner(Path dataDirectory) throws IOException {
+    private String describeOwner() throws IOException {
         return dataDirectory.toRealPath() + "\ninode " + Files.getAttribute(dataDirectory, "unix:ino") + "\n";
     }
 
@@ -116,15 +213,6 @@ final class ArchiveLink {
         } catch (FileSystemException e) {
             syncFile(Files.copy(source, target));
         }
-    }
-
-    private static void replaceLink(Path link, Path archive) throws IOException {
-        syncFile(archive);
-        syncFile(archive.resolve(".."));
-        Path temporaryLink = link.resolveSibling("archive-link.tmp");
-        Files.deleteIfExists(temporaryLink);
-        Files.move(Files.createSymbolicLink(temporaryLink, archive), link, StandardCopyOption.ATOMIC_MOVE);
-        syncFile(link.resolveSibling("."));
     }
 
     private static void syncFile(Path path) throws IOException {

@@ -83,8 +83,10 @@ final class NodeRunner {
 
     /** Returns the options of the node's replica, if it has one that was recovered when the day ended. */
     Optional<ReplicaOptions> runTradingDay(AdminService admin, BooleanSupplier isStopRequested) throws IOException {
+        ArchiveLink archiveLink =
+                new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
         if (nodeConfig.kind().isReplicated()) {
-            ArchiveLink.attachArchive(dataDirectory, version.directory().findArchiveDirectory(nodeConfig));
+            archiveLink.attachArchive();
         }
         LOG.info(
                 "starting {} on trading day {}: pid {}, data directory {}, spin {} ns",
@@ -109,6 +111,11 @@ final class NodeRunner {
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
         node.registerOperations(registry);
         MaintenanceOperations.registerAll(registry, node, loop.getEventRecorder());
+        if (node instanceof ReplicatedNode replicated) {
+            archiveLink.startMaintenance(loop, replicated.getReplica().getFailures());
+            registry.register(
+                    JournalState.QUERY, (operator, request) -> JournalState.describeReplica(replicated.getReplica()));
+        }
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         httpServices.collectGarbage();

@@ -41,7 +41,7 @@ class ArchiveLinkTest {
     @Test
     void shouldRefuseALinkToAnotherArchiveRootOrToAMissingDirectory() throws IOException {
         Path archive = attachArchive();
-        assertThatThrownBy(() -> ArchiveLink.attachArchive(dataDirectory, Optional.of(parent.resolve("other"))))
+        assertThatThrownBy(() -> new ArchiveLink(dataDirectory, createRoot(parent.resolve("other"))).attachArchive())
                 .hasMessageContaining("which archive_root requires");
 
         IoUtil.delete(archive.toFile(), false);
@@ -63,7 +63,7 @@ class ArchiveLinkTest {
         Files.createFile(copy.resolve("journal-0000000000000002.log"));
         Path link = Files.createSymbolicLink(copy.resolve(SegmentArchiver.DIRECTORY_NAME), archive);
 
-        ArchiveLink.attachArchive(copy, hasArchiveRoot ? Optional.of(parent) : Optional.empty());
+        new ArchiveLink(copy, hasArchiveRoot ? createRoot(parent) : Optional.empty()).attachArchive();
 
         assertThat(link.toRealPath()).isNotEqualTo(archive.toRealPath());
         assertThat(link.toFile().list())
@@ -76,7 +76,13 @@ class ArchiveLinkTest {
     }
 
     private Path attachArchive() throws IOException {
-        ArchiveLink.attachArchive(dataDirectory, Optional.of(parent));
+        ArchiveLink link = new ArchiveLink(dataDirectory, createRoot(parent));
+        link.attachArchive();
+        link.prepareArchive().ifPresent(link::linkArchive);
         return Files.readSymbolicLink(dataDirectory.resolve(SegmentArchiver.DIRECTORY_NAME));
+    }
+
+    private Optional<ArchiveRoot> createRoot(Path nodeDirectory) {
+        return Optional.of(new ArchiveRoot(parent, nodeDirectory, dataDirectory.resolve("record")));
     }
 }

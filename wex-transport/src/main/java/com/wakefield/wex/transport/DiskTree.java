@@ -13,13 +13,14 @@ public interface DiskTree extends Disk {
     DiskTree openSubdirectory(String name);
 
     /**
-     * Makes the file or symbolic link {@code name} appear in {@code target} too, without copying data. Returns false if
-     * that is impossible, as for a subdirectory or across devices.
+     * Makes the file, symbolic link or mount point {@code name} appear in {@code target} too, without copying data.
+     * Returns false if that is impossible, as for a subdirectory or across devices.
      */
     boolean tryLink(String name, DiskTree target);
 
     /**
-     * Deletes {@code name} if it exists, and everything in it unless it is a symbolic link. A mount point is emptied.
+     * Deletes {@code name} if it exists, and everything in it unless it is a symbolic link. A mount point stays as it
+     * is.
      */
     void deleteTree(String name);
 }

@@ -69,9 +69,11 @@ public final class SegmentArchiver {
 
     /** Moves the first compressed segment that starts before {@code limitPosition}. Returns whether it moved one. */
     private boolean moveSegment(long limitPosition) {
+        ArchiveLocation.requireMounted(directory.getDisk());
+        ArchiveLocation.recordUse(directory.getDisk());
         Optional<Disk> archive = directory.findArchive();
         if (archive.isEmpty()) {
-            directory.requireNoBrokenArchiveLink();
+
             return false;
         }
         long segmentPosition = directory
@@ -96,7 +98,7 @@ public final class SegmentArchiver {
         // This verifies the copy, and keeps a segment that was repaired and compressed again in the meantime.
         try (DiskFile local = directory.getDisk().openReadOnly(name).orElse(null)) {
             if (local != null && !hasSameContent(local, archive, name)) {
-                throw new IllegalStateException("the copy of " + name + " in " + archive + " differs from its source");
+                throw createCopyError(name, archive);
             }
         }
         directory.getDisk().delete(name);
@@ -113,6 +115,10 @@ public final class SegmentArchiver {
             }
             target.sync();
         }
+        // In an archive that cannot be read, each attempt would otherwise add a superseded file.
+        if (archive.exists(name) && !hasSameContent(source, archive, temporaryName)) {
+            throw createCopyError(name, archive);
+        }
         setAside(archive, name);
         archive.rename(temporaryName, name);
     }
@@ -125,8 +131,8 @@ public final class SegmentArchiver {
             ByteBuffer expected = ByteBuffer.allocate(IoScheduler.CHUNK_LENGTH);
             ByteBuffer actual = ByteBuffer.allocate(IoScheduler.CHUNK_LENGTH);
             for (long fileOffset = 0; source.read(expected.clear(), fileOffset) > 0; fileOffset += expected.limit()) {
-                archived.read(actual.clear(), fileOffset);
-                if (!expected.flip().equals(actual.flip())) {
+                if (!archived.tryRead(actual.clear(), fileOffset)
+                        || !expected.flip().equals(actual.flip())) {
                     return false;
                 }
             }
@@ -134,5 +140,10 @@ public final class SegmentArchiver {
             archived.sync();
             return true;
         }
+    }
+
+    private static IllegalStateException createCopyError(String name, Disk archive) {
+        return new IllegalStateException(
+                "the copy of " + name + " in " + archive + " is unreadable or differs from its source");
     }
 }

@@ -6,7 +6,6 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.IoScheduler;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -132,16 +131,7 @@ final class SegmentDirectory {
     }
 
     Optional<Disk> findArchive() {
-        return disk.findSubdirectory(SegmentArchiver.DIRECTORY_NAME);
-    }
-
-    /** Call this if there is no archive. Throws if one is configured, as when its volume is not mounted. */
-    void requireNoBrokenArchiveLink() {
-        if (disk.listFiles().contains(SegmentArchiver.DIRECTORY_NAME)
-                && findArchive().isEmpty()) {
-            throw new UncheckedIOException(new IOException(
-                    SegmentArchiver.DIRECTORY_NAME + " in " + disk + " is not a directory; mount the archive"));
-        }
+        return ArchiveLocation.findArchive(disk);
     }
 
     /** Returns whether a segment that starts before {@code endPosition} exists in no form. */
@@ -149,7 +139,7 @@ final class SegmentDirectory {
         // Listing the forms in the order of their transitions finds a segment that is being moved.
         Set<Long> positions = listRawSegments().boxed().collect(toCollection(HashSet::new));
         getLocations().forEach(location -> listCompressedSegments(location).forEach(positions::add));
-        requireNoBrokenArchiveLink();
+        ArchiveLocation.requireNoBrokenLink(disk);
         return LongStream.iterate(0, position -> position < endPosition, position -> position + segmentLength)
                 .anyMatch(position -> !positions.contains(position));
     }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.transport.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.DiskTree;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
 
 /** A directory of the file system. */
 public final class FileSystemDisk implements DiskTree {
+    private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
+
     private final Path directory;
     private final PageCacheControl pageCache;
 
@@ -96,6 +100,8 @@ public final class FileSystemDisk implements DiskTree {
                                 .toRealPath()
                                 .resolve(Files.readSymbolicLink(path))
                                 .normalize());
+            } else if (isMountPoint(path)) {
+                Files.createSymbolicLink(link, path.toRealPath());
             } else {
                 Files.createLink(link, path);
             }
@@ -110,12 +116,12 @@ public final class FileSystemDisk implements DiskTree {
     @Override
     public void deleteTree(String name) {
         Path path = directory.resolve(name);
+        if (isMountPoint(path)) {
+            return;
+        }
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
             FileSystemDisk subdirectory = new FileSystemDisk(path);
             subdirectory.listFiles().forEach(subdirectory::deleteTree);
-            if (isMountPoint(path)) {
-                return;
-            }
         }
         delete(name);
     }
@@ -176,11 +182,23 @@ public final class FileSystemDisk implements DiskTree {
         return directory.toString();
     }
 
-    private boolean isMountPoint(Path subdirectory) {
+    /** Returns whether {@code path} itself is a mount point. A bind mount has the device of its parent. */
+    public static boolean isMountPoint(Path path) {
+        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            return false;
+        }
         try {
-            return !Files.getFileStore(subdirectory).equals(Files.getFileStore(directory));
+            Path realPath = path.toRealPath();
+            if (!Files.exists(MOUNT_TABLE)) {
+                return !Files.getFileStore(realPath).equals(Files.getFileStore(realPath.resolve("..")));
+            }
+            // The fifth field is the mount point, with octal escapes for white space and backslashes.
+            return new String(Files.readAllBytes(MOUNT_TABLE), UTF_8)
+                    .lines()
+                    .map(line -> line.split(" ", -1)[4].translateEscapes())
+                    .anyMatch(realPath.toString()::equals);
         } catch (IOException e) {
-            throw describeFailure("find the device of", subdirectory, e);
+            throw describeFailure("find the device of", path, e);
         }
     }
 

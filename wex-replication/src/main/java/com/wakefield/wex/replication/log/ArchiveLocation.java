@@ -1,0 +1,76 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskTree;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+
+/** Finds the archive of a data directory, and tells an archive that is not mounted from an empty one. */
+public final class ArchiveLocation {
+    /**
+     * The link that is used instead of {@link SegmentArchiver#DIRECTORY_NAME} if that holds earlier data's segments.
+     */
+    private static final String CURRENT_LINK_NAME = "current-archive";
+
+    private static final String INHERITED_MARKER_NAME = "archive-inherited";
+    private static final String USED_MARKER_NAME = "archive-used";
+
+    private ArchiveLocation() {}
+
+    /** Returns the name of the archive, or of the link to it, in the data directory {@code disk}. */
+    public static String getName(Disk disk) {
+        return isInherited(disk) ? CURRENT_LINK_NAME : SegmentArchiver.DIRECTORY_NAME;
+    }
+
+    public static boolean isInherited(Disk disk) {
+        return disk.exists(INHERITED_MARKER_NAME);
+    }
+
+    /** Call this after emptying {@code directory}. An archive that is a mount point stays, with its files. */
+    public static void markIfInherited(DiskTree directory) {
+        if (directory.listEntries().contains(SegmentArchiver.DIRECTORY_NAME)) {
+            directory.open(INHERITED_MARKER_NAME).close();
+        }
+    }
+
+    /** Throws if the archive is a broken link, or is empty although it had files, like a bare mount point. */
+    public static void requireMounted(Disk disk) {
+        requireNoBrokenLink(disk);
+        if (disk.exists(USED_MARKER_NAME)
+                && findArchive(disk)
+                        .filter(archive -> archive.listFiles().isEmpty())
+                        .isPresent()) {
+            throw createError(getName(disk) + " in " + disk + " is empty, but had files; mount the archive, or delete "
+                    + USED_MARKER_NAME + " to copy its segments from the peers");
+        }
+    }
+
+    static Optional<Disk> findArchive(Disk disk) {
+        return disk.findSubdirectory(getName(disk));
+    }
+
+    static void requireNoBrokenLink(Disk disk) {
+        if (disk.listFiles().contains(getName(disk)) && findArchive(disk).isEmpty()) {
+            throw createError(getName(disk) + " in " + disk
+                    + " is not a directory; mount the archive, or remove the link to copy its segments from the peers");
+        }
+    }
+
+    /** Records whether the archive has files, for {@link #requireMounted}, which must have just succeeded. */
+    static void recordUse(Disk disk) {
+        Optional<Disk> archive = findArchive(disk);
+        if (disk.exists(USED_MARKER_NAME)) {
+            if (archive.isEmpty()) {
+                disk.delete(USED_MARKER_NAME);
+            }
+        } else if (archive.isPresent() && !archive.get().listFiles().isEmpty()) {
+            disk.open(USED_MARKER_NAME).close();
+            disk.syncDirectory();
+        }
+    }
+
+    private static UncheckedIOException createError(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
+}
