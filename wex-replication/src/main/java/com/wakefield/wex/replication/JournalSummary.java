@@ -1,11 +1,19 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.agrona.collections.MutableLong;
 
 /**
@@ -15,34 +23,67 @@ import org.agrona.collections.MutableLong;
  * @param lastInputNs the timestamp of the last input in them, or 0
  * @param reachedPosition a position that the journal is known to have reached; at least their end
  * @param highestEpoch the highest that the replica has seen
+ * @param savedPositions those up to which the directory's files show the journal as saved
+ * @param hasSavedEndRecord whether one of those positions is recent
+ * @param readError the I/O error at the end of the intact entries
  */
 public record JournalSummary(
         JournalIndex intactEntries,
         long lastInputNs,
         long reachedPosition,
         long highestEpoch,
-        Optional<String> haltCause) {
-    public static final JournalSummary EMPTY = new JournalSummary(new JournalIndex(), 0, 0, 0, Optional.empty());
+        List<Long> savedPositions,
+        boolean hasSavedEndRecord,
+        Optional<String> haltCause,
+        Optional<String> readError) {
+    public static final JournalSummary EMPTY =
+            new JournalSummary(new JournalIndex(), 0, 0, 0, List.of(), false, Optional.empty(), Optional.empty());
 
     /** Reads the whole journal, on the calling thread. */
     public static JournalSummary read(Disk disk, LogSizes sizes) {
+        ArchiveLocation.requireMounted(disk);
         MutableLong timestampNs = new MutableLong();
+        MutableLong firstEntryEnd = new MutableLong();
         JournalIndex index = new JournalIndex();
-        LogVerifier.Result result = LogVerifier.verifyJournal(disk, sizes, Long.MAX_VALUE, entry -> {
-            index.add(entry);
-            if (entry.getPayloadLength() > 0) {
-                timestampNs.set(entry.getTimestampNs());
-            }
-        });
+        long[] recordedPositions = SavedEndRecord.readPositions(disk);
+        Set<Long> savedPositions =
+                new TreeSet<>(LongStream.of(recordedPositions).boxed().toList());
+        SnapshotStore.readHeaders(disk)
+                .forEach(header -> savedPositions.add(header.journalIndex().getEndPosition()));
+        long reachedPosition = JournalSyncer.readSyncedEnd(disk).position();
+        Optional<String> readError = Optional.empty();
+        try {
+            reachedPosition = LogVerifier.verifyJournal(disk, sizes, Long.MAX_VALUE, entry -> {
+                        if (entry.getEpoch() != index.getEnd().lastEpoch()) {
+                            firstEntryEnd.set(entry.getEndPosition());
+                        }
+                        index.add(entry);
+                        if (entry.getPayloadLength() > 0) {
+                            timestampNs.set(entry.getTimestampNs());
+                            // A primary takes inputs only once its first entry is saved.
+                            savedPositions.add(firstEntryEnd.get());
+                        }
+                    })
+                    .expectedPosition();
+        } catch (UncheckedIOException e) {
+            readError = Optional.ofNullable(e.getMessage());
+        }
         return new JournalSummary(
                 index,
                 timestampNs.get(),
-                Math.max(result.intactPosition(), result.expectedPosition()),
+                Math.max(index.getEndPosition(), Math.max(reachedPosition, Collections.max(savedPositions))),
                 Math.max(index.getEnd().lastEpoch(), ValueFile.read(disk, ReplicaState.FILE_NAME, 1)[0]),
-                HaltMarker.readCause(disk));
+                List.copyOf(savedPositions),
+                recordedPositions[0] > 0,
+                HaltMarker.readCause(disk),
+                readError);
     }
 
     public long getIntactPosition() {
         return intactEntries.getEndPosition();
+    }
+
+    long getLastEpoch() {
+        return intactEntries.getEnd().lastEpoch();
     }
 }

@@ -94,8 +94,8 @@ final class RollbackDetector {
             // A deposed primary rightly lacks the entries of later epochs. If they are lost, its successor halts.
             state.adoptEpoch(end.lastEpoch());
         } else if (!mayBeSavedBySuccessor(evidence)) {
-            haltAction.accept(subject + " lacks the saved entry of epoch " + end.lastEpoch() + " that ends at position "
-                    + end.position() + "; more than one replica has lost data");
+            haltAction.accept(subject + " lacks " + new SavedEntry(end, evidence.epochChecksum())
+                    + "; more than one replica has lost data");
         }
     }
 

@@ -11,36 +11,37 @@ import com.wakefield.wex.transport.Worker;
  * A file in the data directory with a position up to which the journal is both saved and synced. It is a lower bound,
  * so no acknowledgement waits for it. An operator's recovery gives up the entries after it, so it follows closely.
  *
- * <p>The second value is the last position that was recorded in an earlier epoch. It still holds if the newest epoch's
+ * <p>A second file has the last position that was recorded in an earlier epoch. It still holds if the newest epoch's
  * primary was elected by replicas that had lost data.
  */
 final class SavedEndRecord implements AutoCloseable {
     static final String FILE_NAME = "saved-end";
 
+    private static final String EARLIER_EPOCH_FILE_NAME = "earlier-saved-end";
     private static final long WRITE_INTERVAL_NS = MILLISECONDS.toNanos(10);
     private static final long SYNC_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
+    private final Disk disk;
     private final ValueFile file;
     private final Worker worker;
     private long position;
-    private long earlierEpochPosition;
+
     private long nextWriteNs;
     private long nextSyncNs;
     private boolean dirty;
 
     SavedEndRecord(Disk disk, Worker worker) {
-        long[] positions = readPositions(disk);
-        this.position = positions[0];
-        this.earlierEpochPosition = positions[1];
+        this.disk = disk;
+        this.position = readPositions(disk)[0];
         this.file = new ValueFile(disk, FILE_NAME);
         this.worker = worker;
         // This repairs a damaged file.
-        file.write(positions);
+        file.write(position);
     }
 
-    /** Returns both values. Each is 0 if it is unknown. */
+    /** Returns the positions of both files. Each is 0 if it is unknown. */
     static long[] readPositions(Disk disk) {
-        return ValueFile.read(disk, FILE_NAME, 2);
+        return new long[] {ValueFile.read(disk, FILE_NAME, 1)[0], ValueFile.read(disk, EARLIER_EPOCH_FILE_NAME, 1)[0]};
     }
 
     long getPosition() {
@@ -61,15 +62,15 @@ final class SavedEndRecord implements AutoCloseable {
         } else if (savedAndSyncedPosition > position) {
             if (index.getEndAt(savedAndSyncedPosition).lastEpoch()
                     != index.getEndAt(position).lastEpoch()) {
-                earlierEpochPosition = position;
+                long earlierPosition = position;
+                worker.execute(() -> storeEarlierPosition(earlierPosition));
             }
             position = savedAndSyncedPosition;
             if (!dirty) {
                 dirty = true;
                 nextSyncNs = nowNs + SYNC_INTERVAL_NS;
             }
-            long[] positions = {position, earlierEpochPosition};
-            submitTask(nowNs, () -> file.write(positions));
+            submitTask(nowNs, () -> file.write(savedAndSyncedPosition));
         }
     }
 
@@ -81,5 +82,12 @@ final class SavedEndRecord implements AutoCloseable {
     private void submitTask(long nowNs, Runnable task) {
         nextWriteNs = Long.MAX_VALUE;
         worker.execute(task, () -> nextWriteNs = nowNs + WRITE_INTERVAL_NS);
+    }
+
+    private void storeEarlierPosition(long earlierPosition) {
+        try (ValueFile earlierFile = new ValueFile(disk, EARLIER_EPOCH_FILE_NAME)) {
+            earlierFile.write(earlierPosition);
+            earlierFile.sync();
+        }
     }
 }

@@ -65,9 +65,7 @@ class RecoverPartitionIT extends SystemTestBase {
 
         truncateAllJournals(survivingPosition);
         startWex("cluster start --dir D").expectFailure("the replica set is halted");
-        List<Long> journalEnds = readJournalEnds();
-        long longestEnd = Collections.max(journalEnds);
-        String confirmation = "1:replica-0-" + journalEnds.indexOf(longestEnd) + ":" + longestEnd;
+        String confirmation = "1:replica-0-0:" + survivingPosition;
         assertThat(runWex(RECOVER))
                 .contains("halted: the primary", "--confirm " + confirmation)
                 .containsPattern("positions " + survivingPosition + " to .* seen by gateway-0");

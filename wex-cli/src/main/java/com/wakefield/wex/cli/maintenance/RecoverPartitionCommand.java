@@ -5,18 +5,22 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Node.Role;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ import picocli.CommandLine.Option;
         name = "recover-partition",
         description = {
             "Shows what the journals of a halted partition hold, and with --confirm resumes from one of them.",
-            "Acknowledged orders and reported fills after the end of that journal are lost. Members get a notice, and"
+            "Acknowledged orders and reported fills after its last entry that is known to be saved are lost. Members get a notice, and"
                     + " all their open orders in the partition are canceled. Run it on each host of the partition's"
                     + " replicas, with the same --confirm."
         })
@@ -57,8 +61,10 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         }
         List<NodeConfig> primaries = new NodeControl(client).findNodes(replicas, state -> state.role() == Role.PRIMARY);
         ReplicaDirectories directories = findLocalDirectories(replicas);
-        RecoveryPlan plan = confirmation == null ? null : RecoveryPlan.parse(confirmation);
-        if (plan != null && directories.hasApplied(plan.recoveryNumber())) {
+        RecoveryPlan plan = confirmation == null
+                ? null
+                : RecoveryPlan.parse(confirmation, directories.identity().day().tradingDay());
+        if (plan != null && directories.hasApplied(plan)) {
             printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
             startPartition(client, replicas, directories);
         } else if (!primaries.isEmpty()) {
@@ -97,22 +103,42 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 new DataIdentity(openLocalDirectory().readDay(), ClusterConfig.formatPartitionName(partition)));
     }
 
-    private void printReport(AdminClient client, ReplicaDirectories directories) {
+    private RecoveryReport createReport(AdminClient client, ReplicaDirectories directories) {
         List<NodeConfig> consumers = Stream.of(NodeKind.GATEWAY, NodeKind.PUBLISHER)
                 .flatMap(kind -> findPartitionNodes(kind).stream())
                 .toList();
-        RecoveryReport report = new RecoveryReport(
+        return new RecoveryReport(
                 directories.readJournals(),
                 client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)));
-        RecoveryPlan plan = report.proposePlan();
-        // The journals may have lost an earlier recovery, whose numbers members have seen.
-        while (directories.hasApplied(plan.recoveryNumber())) {
-            plan = new RecoveryPlan(plan.recoveryNumber() + 1, plan.sourceName(), plan.position());
+    }
+
+    /** The journals may have lost an earlier recovery, whose numbers members have seen. */
+    private int findUsedRecoveryNumber(ReplicaDirectories directories) {
+        int servedNumber = new FileSystemDisk(openLocalDirectory().path())
+                .findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME)
+                .map(records -> StartRecord.readRecoveryNumber(records, directories.identity()))
+                .orElse(0);
+        return Math.max(servedNumber, directories.findHighestRecoveryNumber());
+    }
+
+    private void printReport(AdminClient client, ReplicaDirectories directories) {
+        Optional<RecoveryPlan> interruptedPlan = directories.findInterruptedPlan();
+        if (interruptedPlan.isPresent()) {
+            getOutput()
+                    .println("A recovery was interrupted. To finish it, repeat the command with --confirm "
+                            + interruptedPlan.get());
+            return;
         }
+        RecoveryReport report = createReport(client, directories);
+        RecoveryPlan plan = report.proposePlan(findUsedRecoveryNumber(directories));
+        // Another host may be on another day.
+        String daySuffix = directories.replicas().equals(findPartitionNodes(NodeKind.REPLICA))
+                ? ""
+                : ":" + directories.identity().day().tradingDay();
         report.print(getOutput());
         getOutput()
                 .println("Nothing was changed. To accept that loss and cancel every open order of partition "
-                        + partition + ", repeat the command with --confirm " + plan);
+                        + partition + ", repeat the command with --confirm " + plan + daySuffix);
     }
 
     private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
@@ -122,6 +148,9 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             // The locks keep a supervisor from starting a replica meanwhile.
             for (NodeConfig replica : directories.replicas()) {
                 locks.add(PidFile.acquire(openLocalDirectory().getPidFile(replica), "node name " + replica.name()));
+            }
+            if (!directories.findInterruptedPlan().equals(Optional.of(plan))) {
+                createReport(client, directories).requireMatch(plan, findUsedRecoveryNumber(directories));
             }
             String commandText = "recover-partition --partition " + partition + " --confirm " + plan;
             directories.applyPlan(

@@ -9,11 +9,15 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.PackedOrders;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.RecoveryEvidence;
+import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * What is known of a halted partition on this host.
@@ -23,51 +27,84 @@ import java.util.stream.LongStream;
  */
 record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<SeenEntry> seenEntries) {
 
-    RecoveryPlan proposePlan() {
-        long highestEpoch = LongStream.concat(
-                        journals.values().stream().mapToLong(JournalSummary::highestEpoch),
-                        seenEntries.replies().values().stream().mapToLong(SeenEntry::epoch))
-                .max()
-                .orElseThrow();
+    /** {@code usedRecoveryNumber} is the highest that this host has a record of, apart from its journals. */
+    RecoveryPlan proposePlan(int usedRecoveryNumber) {
         return new RecoveryPlan(
-                Recoveries.getRecoveryNumber(highestEpoch) + 1,
+                Math.max(
+                                usedRecoveryNumber,
+                                Recoveries.getRecoveryNumber(getEvidence().getHighestEpoch()))
+                        + 1,
                 findSource().getKey().name(),
-                findSource().getValue().getIntactPosition());
+                getEvidence().findSavedPosition(findSource().getValue()));
+    }
+
+    /** Requires an unused number and, if the source is on this host, its current position. */
+    void requireMatch(RecoveryPlan plan, int usedRecoveryNumber) {
+        if (plan.recoveryNumber() < proposePlan(usedRecoveryNumber).recoveryNumber()) {
+            throw new IllegalStateException("--confirm " + plan
+                    + " has the number of an earlier recovery of this day; run the command without --confirm");
+        }
+        journals.forEach((replica, journal) -> {
+            long savedPosition = getEvidence().findSavedPosition(journal);
+            if (replica.name().equals(plan.sourceName()) && savedPosition != plan.position()) {
+                throw new IllegalStateException("--confirm " + plan + " does not match the journal of " + replica.name()
+                        + ", which is intact and saved to position " + savedPosition
+                        + "; run the command without --confirm");
+            }
+        });
     }
 
     void print(PrintWriter output) {
-        TextTable table = new TextTable("REPLICA", "INTACT_TO", "LAST_INPUT_TIME", "ONCE_REACHED", "HIGHEST_EPOCH");
+        TextTable table =
+                new TextTable("REPLICA", "INTACT_TO", "LAST_INPUT_TIME", "ONCE_REACHED", "HIGHEST_EPOCH", "SAVED_TO");
         journals.forEach((replica, journal) -> table.addRow(
                 replica.name(),
                 journal.getIntactPosition(),
                 journal.lastInputNs() == 0 ? "" : Instant.EPOCH.plusNanos(journal.lastInputNs()),
                 journal.reachedPosition(),
-                journal.highestEpoch()));
+                journal.highestEpoch(),
+                getEvidence().findSavedPosition(journal)));
         table.print(output);
         journals.forEach((replica, journal) ->
                 journal.haltCause().ifPresent(cause -> output.println(replica.name() + " halted: " + cause)));
+        journals.forEach((replica, journal) ->
+                journal.readError().ifPresent(cause -> output.println(replica.name() + " is unreadable: " + cause)));
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
         printLosses(output, findSource().getKey().name(), findSource().getValue());
     }
 
     /**
-     * Returns the longest intact journal. An election would compare epochs first, but after a double fault the highest
-     * epoch may be that of a primary that was elected without the saved entries.
+     * Returns the journal that keeps the most. An election would compare epochs first, but after a double fault the
+     * highest epoch may be that of a primary that was elected without the saved entries.
      */
     private Map.Entry<NodeConfig, JournalSummary> findSource() {
         return Collections.max(
-                journals.entrySet(), Map.Entry.comparingByValue(comparing(JournalSummary::getIntactPosition)));
+                journals.entrySet(), Map.Entry.comparingByValue(comparing(getEvidence()::findSavedPosition)));
+    }
+
+    private RecoveryEvidence getEvidence() {
+        return new RecoveryEvidence(
+                List.copyOf(journals.values()),
+                seenEntries.replies().values().stream()
+                        .map(seen -> new SavedEntry(
+                                new JournalEnd(seen.epoch(), seen.position()), JournalIndex.UNKNOWN_CHECKSUM))
+                        .toList());
     }
 
     private void printLosses(PrintWriter output, String sourceName, JournalSummary source) {
+        long keptPosition = getEvidence().findSavedPosition(source);
         output.println("Missing from " + sourceName + ":");
-        journals.forEach((replica, journal) -> printLoss(
-                output, source.getIntactPosition(), journal.reachedPosition(), "once held by " + replica.name()));
+        journals.forEach((replica, journal) ->
+                printLoss(output, keptPosition, journal.reachedPosition(), "once held by " + replica.name()));
         seenEntries
                 .replies()
                 .forEach((node, seen) -> printLoss(
                         output,
-                        source.intactEntries().getEndOfEpoch(seen.epoch()).position(),
+                        Math.min(
+                                keptPosition,
+                                source.intactEntries()
+                                        .getEndOfEpoch(seen.epoch())
+                                        .position()),
                         seen.position(),
                         "seen by " + node.name()));
         output.println("  anything later that members got through a gateway that has stopped since");

@@ -1,10 +1,13 @@
 package com.wakefield.wex.cli.maintenance;
 
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.JournalState;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +20,9 @@ import picocli.CommandLine.Option;
             "A replica gets the next generation, which locks out the old machine, and copies its data from its peers."
         })
 public final class ReplaceCommand extends TopologyCommand {
+    private static final String LOSS_EXPLANATION =
+            ": a saved entry may be in only those two journals. If both are gone, run 'wex admin recover-partition' for the third replica and start it first";
+
     @Mixin
     private NodeSelection selection;
 
@@ -35,23 +41,44 @@ public final class ReplaceCommand extends TopologyCommand {
             throw new IllegalStateException(
                     "stop " + NodeConfig.formatNames(running) + " first: only a node that is down can be replaced");
         }
-        selected.stream()
-                .filter(node -> node.kind().isReplicated())
-                .forEach(node -> requireIndependentPeers(client.getConfig(), node, selected));
-        changeNodes(
-                client,
-                file -> file.nodes().stream()
-                        .map(node -> selected.contains(node) ? createReplacement(node) : node)
-                        .toList());
+        ClusterConfig config = client.getConfig();
+        // A concurrent replacement makes the change run again, on the file that has its generation.
+        changeNodes(client, file -> {
+            selected.stream()
+                    .filter(node -> node.kind().isReplicated())
+                    .forEach(node -> requireIndependentPeers(
+                            client,
+                            node,
+                            NodeGroup.findPeers(config, node).stream()
+                                    .map(peer -> file.getNode(peer.name()))
+                                    .toList(),
+                            selected));
+            return file.nodes().stream()
+                    .map(node -> selected.contains(node) ? createReplacement(node) : node)
+                    .toList();
+        });
         startNodes(client, selected.stream().map(NodeConfig::name).toList());
         recordCommand(client);
     }
 
-    private void requireIndependentPeers(ClusterConfig config, NodeConfig node, List<NodeConfig> selected) {
-        for (NodeConfig peer : NodeGroup.findPeers(config, node)) {
-            if (selected.contains(peer)) {
-                throw new IllegalArgumentException("cannot replace both " + node.name() + " and " + peer.name()
-                        + ": a saved entry may be in only those two journals");
+    private void requireIndependentPeers(
+            AdminClient client, NodeConfig node, List<NodeConfig> peers, List<NodeConfig> selected) {
+        Map<NodeConfig, JournalState> states =
+                client.callNodes(peers, JournalState.QUERY, new Empty()).replies();
+        boolean isRecovered = states.values().stream().anyMatch(JournalState::recoverySource);
+        for (NodeConfig peer : peers) {
+            if (selected.contains(peer) && !isRecovered) {
+                throw new IllegalArgumentException(
+                        "cannot replace both " + node.name() + " and " + peer.name() + LOSS_EXPLANATION);
+            }
+            JournalState state = states.get(peer);
+            if (state == null && peer.generation() > 1 && !isRecovered) {
+                throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
+                        + " is started, which may not have recovered since its own replacement" + LOSS_EXPLANATION);
+            }
+            if (state != null && state.lost() && !isRecovered) {
+                throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
+                        + " has recovered its lost journal" + LOSS_EXPLANATION);
             }
             if (peer.host().equalsIgnoreCase(newHost) && !peer.isOnLoopback()) {
                 throw new IllegalArgumentException(

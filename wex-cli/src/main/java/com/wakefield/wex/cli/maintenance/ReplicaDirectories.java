@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.maintenance;
 
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.DataDirectory;
@@ -15,38 +16,70 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
 
 /**
  * The data directories that a halted partition has on this host. A recovery deletes nothing: it moves each directory's
- * files aside, and gives the source replica a copy of its intact entries. The other two start empty and fetch that
+ * files aside, and gives the source replica a copy of its saved entries. The other two start empty and fetch that
  * journal.
+ *
+ * <p>The name of a kept directory recurs on other days. So a file in it, and one in its replacement, name the day and
+ * the plan.
  */
 record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity) {
+    private static final String KEPT_MARKER_NAME = "replaced-by.txt";
+    private static final String REPLACEMENT_MARKER_NAME = "recovery.txt";
+
     Map<NodeConfig, JournalSummary> readJournals() {
         Map<NodeConfig, JournalSummary> journals = new LinkedHashMap<>();
         replicas.forEach(replica -> journals.put(replica, readJournal(getDirectory(replica))));
         return journals;
     }
 
-    /** Returns whether the recovery with {@code recoveryNumber} has replaced every directory. */
-    boolean hasApplied(int recoveryNumber) {
-        return replicas.stream().allMatch(replica -> isReplaced(replica, recoveryNumber));
+    /** Returns whether {@code plan} has replaced every directory. */
+    boolean hasApplied(RecoveryPlan plan) {
+        return replicas.stream().allMatch(replica -> isReplaced(replica, plan));
+    }
+
+    /** Returns the highest number of a recovery that has begun to replace a directory on this day, or 0. */
+    int findHighestRecoveryNumber() {
+        return replicas.stream()
+                .flatMap(this::listPlans)
+                .mapToInt(RecoveryPlan::recoveryNumber)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the plan that has moved some directories, and can be continued for the others. */
+    Optional<RecoveryPlan> findInterruptedPlan() {
+        return replicas.stream()
+                .flatMap(this::listPlans)
+                .max(Comparator.comparing(RecoveryPlan::recoveryNumber))
+                .filter(plan -> !hasApplied(plan)
+                        && replicas.stream()
+                                .allMatch(replica -> isReplaced(replica, plan) || isPrepared(replica, plan)));
     }
 
     /** Replaces the directories of the stopped replicas. It continues an earlier call that was interrupted. */
     void applyPlan(RecoveryPlan plan, DirectBuffer auditInput) throws IOException {
-        List<NodeConfig> remaining = replicas.stream()
-                .filter(replica -> !isReplaced(replica, plan.recoveryNumber()))
-                .toList();
+        List<NodeConfig> remaining =
+                replicas.stream().filter(replica -> !isReplaced(replica, plan)).toList();
         // Everything that can fail for a foreseeable reason precedes the first move.
-        for (NodeConfig replica : remaining) {
-            if (!Files.exists(getKeptDirectory(replica, plan.recoveryNumber()))) {
+        if (!findInterruptedPlan().equals(Optional.of(plan))) {
+            for (NodeConfig replica : remaining) {
                 prepareReplacement(replica, plan, auditInput);
+            }
+            for (NodeConfig replica : remaining) {
+                freeName(getKeptDirectory(replica, plan.recoveryNumber()));
+                writePlan(getDirectory(replica).resolve(KEPT_MARKER_NAME), plan);
             }
         }
         for (NodeConfig replica : remaining) {
@@ -80,8 +113,45 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                 .equals(identity);
     }
 
-    private boolean isReplaced(NodeConfig replica, int recoveryNumber) {
-        return Files.exists(getKeptDirectory(replica, recoveryNumber)) && !Files.exists(getReplacement(replica));
+    private boolean isReplaced(NodeConfig replica, RecoveryPlan plan) {
+        return readPlan(getDirectory(replica).resolve(REPLACEMENT_MARKER_NAME)).equals(Optional.of(plan))
+                && !isPrepared(replica, plan);
+    }
+
+    private boolean isPrepared(NodeConfig replica, RecoveryPlan plan) {
+        return readPlan(getReplacement(replica).resolve(REPLACEMENT_MARKER_NAME))
+                .equals(Optional.of(plan));
+    }
+
+    private Stream<RecoveryPlan> listPlans(NodeConfig replica) {
+        List<String> names = Files.isDirectory(dataRoot) ? new FileSystemDisk(dataRoot).listFiles() : List.of();
+        Stream<Path> keptMarkers = names.stream()
+                .filter(name -> name.matches(Pattern.quote(replica.name()) + "\\.before-recovery-\\d+"))
+                .map(name -> dataRoot.resolve(name).resolve(KEPT_MARKER_NAME));
+        return Stream.concat(keptMarkers, Stream.of(getDirectory(replica).resolve(REPLACEMENT_MARKER_NAME)))
+                .flatMap(marker -> readPlan(marker).stream());
+    }
+
+    /** Returns the plan in {@code marker}, if that exists and is of this day. */
+    private Optional<RecoveryPlan> readPlan(Path marker) {
+        List<String> lines =
+                Files.exists(marker) ? TextFiles.read(marker).lines().toList() : List.of();
+        return lines.size() == 2 && lines.get(0).equals(identity.toString())
+                ? Optional.of(RecoveryPlan.parse(lines.get(1), identity.day().tradingDay()))
+                : Optional.empty();
+    }
+
+    private void writePlan(Path marker, RecoveryPlan plan) {
+        TextFiles.write(marker, identity + "\n" + plan + "\n");
+    }
+
+    private static void freeName(Path path) throws IOException {
+        for (int number = 2; Files.exists(path); number++) {
+            Path target = path.resolveSibling(path.getFileName() + "." + number);
+            if (!Files.exists(target)) {
+                Files.move(path, target);
+            }
+        }
     }
 
     private Path getDirectory(NodeConfig replica) {
@@ -96,27 +166,23 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         Path directory = Files.createDirectories(getDirectory(replica));
         IoUtil.delete(getReplacement(replica).toFile(), false);
         Files.createDirectory(getReplacement(replica));
-        if (!replica.name().equals(plan.sourceName())) {
-            return;
+        if (replica.name().equals(plan.sourceName())) {
+            copyJournal(directory, getReplacement(replica), plan, auditInput);
         }
-        JournalSummary journal = readJournal(directory);
-        if (journal.getIntactPosition() != plan.position()
-                || Recoveries.getRecoveryNumber(journal.highestEpoch()) >= plan.recoveryNumber()) {
-            throw new IllegalStateException("--confirm " + plan + " does not match the journal of " + replica.name()
-                    + ", which is intact to position " + journal.getIntactPosition() + " and has reached epoch "
-                    + journal.highestEpoch() + "; run the command without --confirm");
-        }
+        writePlan(getReplacement(replica).resolve(REPLACEMENT_MARKER_NAME), plan);
+    }
+
+    private void copyJournal(Path directory, Path target, RecoveryPlan plan, DirectBuffer auditInput)
+            throws IOException {
         if (Files.getFileStore(dataRoot).getUsableSpace() < plan.position()) {
             throw new IOException(dataRoot + " needs " + plan.position() + " free bytes for a copy of the journal");
         }
-        Disk replacement = new FileSystemDisk(getReplacement(replica));
+        Disk replacement = new FileSystemDisk(target);
         DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
         try (JournalCopier copier = new JournalCopier(replacement, LogSizes.DEFAULTS)) {
-            if (journal.getIntactPosition() > 0) {
-                copier.copyIntactEntries(new FileSystemDisk(directory));
-            }
+            copier.copyEntries(new FileSystemDisk(directory), plan.position());
             copier.appendEntry(
-                    Recoveries.moveCounter(journal.highestEpoch(), plan.recoveryNumber()),
+                    Recoveries.moveCounter(readJournal(directory).highestEpoch(), plan.recoveryNumber()),
                     Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS),
                     auditInput);
         }

@@ -19,10 +19,15 @@ public final class JournalCopier implements AutoCloseable {
         this.targetFiles = new SegmentFiles(target, LogKind.JOURNAL, sizes);
     }
 
-    /** Copies the entries of {@code source} up to its end or its first damage. Call this once, and first. */
-    public void copyIntactEntries(Disk source) {
+    /** Copies the entries of {@code source} up to {@code endPosition}. Call this once, and first. */
+    public void copyEntries(Disk source, long endPosition) {
         try (JournalReader reader = new JournalReader(new SegmentFiles(source, LogKind.JOURNAL, sizes), index)) {
-            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+            while (reader.getPosition() < endPosition) {
+                LogRecord entry = reader.readEntry();
+                if (entry == null) {
+                    throw new IllegalStateException(
+                            "the journal in " + source + " is damaged at position " + reader.getPosition());
+                }
                 batch.getBuffer().putBytes(batchLength, entry.getBuffer(), entry.getOffset(), entry.getLength());
                 extendBatch(entry);
             }

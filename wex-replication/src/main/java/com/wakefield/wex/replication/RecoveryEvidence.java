@@ -1,0 +1,83 @@
+package com.wakefield.wex.replication;
+
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.log.JournalIndex;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides how much of a journal an operator's recovery keeps. A journal can end in entries that were never saved. A
+ * later primary has then answered their orders differently, and has used their numbers for other events.
+ *
+ * @param journals those of the set that are on this host
+ * @param seenEntries what running gateways and publishers have seen
+ */
+public record RecoveryEvidence(List<JournalSummary> journals, List<SavedEntry> seenEntries) {
+    public long getHighestEpoch() {
+        return LongStream.concat(
+                        journals.stream().mapToLong(JournalSummary::highestEpoch),
+                        listSavedEntries().mapToLong(entry -> entry.end().lastEpoch()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the end of the intact entries of {@code journal} that are known to be saved. */
+    public long findSavedPosition(JournalSummary journal) {
+        JournalIndex index = journal.intactEntries();
+        long intactPosition = journal.getIntactPosition();
+        List<Long> positions = new ArrayList<>(journal.savedPositions());
+        positions.add(findSecondCopyPosition(journal));
+        // Without a record, up to the whole epoch would be given up, although nothing suggests a later primary.
+        if (!journal.hasSavedEndRecord() && getHighestEpoch() == journal.getLastEpoch()) {
+            positions.add(intactPosition);
+        }
+        // Entries after this position were written by a primary that lacked saved ones, and so prove nothing.
+        long forkPosition = intactPosition;
+        for (SavedEntry entry : listSavedEntries().toList()) {
+            if (entry.getRecoveryNumber() < Recoveries.getRecoveryNumber(journal.getLastEpoch())) {
+                continue;
+            }
+            long epoch = entry.end().lastEpoch();
+            boolean hasEpoch = entry.hasEpochIn(index);
+            long commonPosition =
+                    index.getEndOfEpoch(hasEpoch ? epoch : epoch - 1).position();
+            if (hasEpoch) {
+                positions.add(Math.min(commonPosition, entry.end().position()));
+            }
+            if (!hasEpoch || commonPosition < entry.end().position()) {
+                forkPosition = Math.min(forkPosition, commonPosition);
+            }
+        }
+        long limitPosition = forkPosition;
+        return positions.stream()
+                .mapToLong(position -> Math.min(position, intactPosition))
+                .filter(position -> position <= limitPosition)
+                .max()
+                .orElse(0);
+    }
+
+    private Stream<SavedEntry> listSavedEntries() {
+        return Stream.concat(
+                        seenEntries.stream(),
+                        journals.stream()
+                                .flatMap(journal -> journal.haltCause().flatMap(SavedEntry::findInText).stream()))
+                .filter(entry -> entry.end().lastEpoch() > 0);
+    }
+
+    /** An entry is saved if two replicas have stored it during its own epoch. */
+    private long findSecondCopyPosition(JournalSummary journal) {
+        long epoch = journal.getLastEpoch();
+        int epochChecksum = journal.intactEntries().getFirstChecksum(epoch);
+        return journals.stream()
+                .filter(copy ->
+                        copy.highestEpoch() == epoch && copy.intactEntries().getFirstChecksum(epoch) == epochChecksum)
+                .map(JournalSummary::getIntactPosition)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
+    }
+}

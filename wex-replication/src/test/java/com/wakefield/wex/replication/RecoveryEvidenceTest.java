@@ -1,0 +1,95 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.replication.log.JournalEnd;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The primary dies with unsaved entries, its successor saves others, and only the old primary's disk survives. */
+class RecoveryEvidenceTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.NO_SNAPSHOTS);
+
+    private final TestReplica oldPrimary = replicaSet.waitForPrimary();
+    private final List<TestReplica> backups = replicaSet.getBackups();
+    private long savedPosition;
+    private SavedEntry seenEntry;
+
+    @BeforeEach
+    void replacePrimaryThatHasUnsavedEntries() {
+        replicaSet.saveInputs(5);
+        replicaSet.getSimulation().runFor(Duration.ofSeconds(1));
+        savedPosition = oldPrimary.getReplica().getEndPosition();
+        backups.forEach(backup -> replicaSet
+                .getSimulation()
+                .getNetwork()
+                .getLink(
+                        oldPrimary.getProcess().getHost().getName(),
+                        backup.getProcess().getHost().getName())
+                .setBlocked(true));
+        replicaSet.appendInput(oldPrimary.getReplica());
+        replicaSet.getSimulation().runFor(Duration.ofMillis(30));
+        oldPrimary.losePower();
+        replicaSet.saveInputs(3);
+        Replica<?> successor = replicaSet.waitForPrimary().getReplica();
+        seenEntry = new SavedEntry(
+                new JournalEnd(successor.getEpoch(), successor.getEndPosition()),
+                successor.getEpochChecksum(successor.getEpoch()));
+        backups.forEach(TestReplica::crash);
+        assertThat(readJournal(oldPrimary).getIntactPosition()).isGreaterThan(savedPosition);
+    }
+
+    @Test
+    void shouldKeepExactlyTheSavedEntriesWithOrWithoutAConsumer() {
+        assertThat(findSavedPosition(List.of(oldPrimary))).isEqualTo(savedPosition);
+        assertThat(findSavedPosition(List.of(oldPrimary), seenEntry)).isEqualTo(savedPosition);
+    }
+
+    @Test
+    void shouldNotKeepEntriesThatOnlyEmptiedReplicasHaveSaved() {
+        backups.forEach(backup -> backup.getDisk().wipe());
+        replicaSet.getSimulation().getNetwork().heal();
+        replicaSet.restartAll();
+        replicaSet.saveInputs(10);
+        replicaSet.finishBackgroundWork();
+
+        oldPrimary
+                .getProcess()
+                .execute(() -> oldPrimary.getReplica().verifySeenEntry(seenEntry.end(), seenEntry.epochChecksum()));
+        replicaSet.waitForFailure(oldPrimary);
+
+        assertThat(findSavedPosition(List.of(oldPrimary))).isEqualTo(savedPosition);
+    }
+
+    @Test
+    void shouldKeepTheEntriesAfterTheRecordThatAConsumerOrASecondJournalConfirms() {
+        assertThat(findSavedPosition(backups.subList(0, 1)))
+                .isLessThan(seenEntry.end().position());
+        assertThat(findSavedPosition(backups.subList(0, 1), seenEntry))
+                .isEqualTo(seenEntry.end().position());
+        assertThat(findSavedPosition(backups)).isEqualTo(seenEntry.end().position());
+    }
+
+    @Test
+    void shouldNotTakeAMissingRecordForPositionZero() {
+        backups.get(0).getDisk().delete(SavedEndRecord.FILE_NAME);
+
+        assertThat(findSavedPosition(backups.subList(0, 1)))
+                .isEqualTo(seenEntry.end().position());
+    }
+
+    /** Returns the position for the first of {@code replicas}. */
+    private static long findSavedPosition(List<TestReplica> replicas, SavedEntry... seenEntries) {
+        List<JournalSummary> journals =
+                replicas.stream().map(RecoveryEvidenceTest::readJournal).toList();
+        return new RecoveryEvidence(journals, List.of(seenEntries)).findSavedPosition(journals.get(0));
+    }
+
+    private static JournalSummary readJournal(TestReplica replica) {
+        return JournalSummary.read(replica.getDisk(), TestReplicaSet.LOG_SIZES);
+    }
+}

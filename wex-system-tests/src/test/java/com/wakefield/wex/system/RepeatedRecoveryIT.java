@@ -1,0 +1,56 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+
+/** What earlier recoveries and replacements have left behind must not cause a silent loss or a reused number. */
+class RepeatedRecoveryIT extends SystemTestBase {
+    private static final String OPTIONS = "--sessions 2 --set reserved_orders=1000";
+    private static final String RECOVER = "admin recover-partition --dir D --partition 0";
+    private static final String ORDER = "order enter --dir D --session 1 buy 100 ACME 10";
+
+    @Test
+    void shouldIgnoreAnotherDaysKeptDirectoryAndUseANewNumberAfterTheLossOfTheDataRoot() throws IOException {
+        createCluster(OPTIONS);
+        runWex(ORDER);
+        runWex("cluster stop --dir D");
+        Path keptDirectory = Files.createDirectory(workingDirectory.resolve("D/data/replica-0-0.before-recovery-1"));
+        Files.createFile(keptDirectory.resolve("earlier-day"));
+
+        runWex(RECOVER + " --confirm " + readProposal());
+
+        assertThat(runWex(ORDER)).containsPattern("symbol_sequence=1\\d{11}");
+        assertThat(keptDirectory.resolve("epoch")).exists();
+        assertThat(Path.of(keptDirectory + ".2", "earlier-day")).exists();
+
+        runWex("cluster stop --dir D");
+        IoUtil.delete(workingDirectory.resolve("D/data").toFile(), false);
+        startWex(RECOVER + " --confirm 1:replica-0-0:0").expectFailure("has the number of an earlier recovery");
+        startWex(RECOVER + " --confirm 2:replica-0-0:0:20200102").expectFailure("is for trading day 20200102");
+        runWex(RECOVER + " --confirm " + readProposal());
+
+        assertThat(runWex(ORDER)).containsPattern("symbol_sequence=2\\d{11}");
+    }
+
+    @Test
+    void shouldNotReplaceAReplicaWhileAPeerHasLostItsJournal() {
+        createCluster("--partitions 2 " + OPTIONS);
+        findNodes(hasField("name", "replica-0-0").or(hasField("name", "replica-0-1")))
+                .forEach(this::destroyNode);
+        WexProcess emptyReplica = startWex("node --dir D --name replica-0-0");
+        emptyReplica.waitWhileRunning(() -> emptyReplica.readErrors().contains("connected to replica 2"));
+
+        startWex("admin replace --dir D replica-0-1 --new-host 127.0.0.2")
+                .expectFailure("until replica-0-0 has recovered its lost journal");
+    }
+
+    private String readProposal() {
+        String report = runWex(RECOVER).strip();
+        return report.substring(report.lastIndexOf(' ') + 1);
+    }
+}
