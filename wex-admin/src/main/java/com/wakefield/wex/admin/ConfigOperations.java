@@ -1,27 +1,42 @@
 package com.wakefield.wex.admin;
 
 import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigOrdinal;
 
 /**
- * The operations that distribute the configuration. It is a Paxos register whose acceptors are the replicas. A change
- * is complete once two replicas of every partition have reserved and stored its revision, so two replicas of any one
+ * The operations that distribute the configuration. It is a Paxos register whose acceptors are the replicas. Nodes
+ * apply only files that the acceptors have chosen, so each configuration in force derives from the one before it. A
+ * change is complete once two replicas of every partition have accepted and stored it, so two replicas of any one
  * partition know every complete change.
  */
 public final class ConfigOperations {
     /** The replicas of a partition that a read or a write needs. */
     public static final int QUORUM = 2;
 
-    /** Returns the node's files, without the texts unless they are newer than the request's revision. */
-    public static final Operation<Revision, ConfigFiles> READ =
-            new Operation<>("read-config", Revision.class, ConfigFiles.class);
+    /** Returns the node's files, without the texts unless they are newer than the request. */
+    public static final Operation<ConfigOrdinal, ConfigFiles> READ =
+            new Operation<>("read-config", ConfigOrdinal.class, ConfigFiles.class);
 
     /** Reserves a revision if it is the highest so far. That makes concurrent changes with lower ones fail. */
     public static final Operation<Revision, Vote> RESERVE =
             new Operation<>("reserve-config", Revision.class, Vote.class);
 
-    /** Stores and applies files, unless the node has newer ones. */
-    public static final Operation<ConfigFiles, Vote> STORE =
-            new Operation<>("store-config", ConfigFiles.class, Vote.class);
+    /** Returns the files that the next change must derive from, as far as this replica knows. */
+    public static final Operation<Empty, AcceptedFiles> READ_ACCEPTED =
+            new Operation<>("read-accepted-config", Empty.class, AcceptedFiles.class);
+
+    /** Saves files without applying them, if their revision holds the reservation. */
+    public static final Operation<ConfigFiles, Vote> ACCEPT =
+            new Operation<>("accept-config", ConfigFiles.class, Vote.class);
+
+    /** Stores and applies files that the acceptors have chosen, unless the node has newer ones. */
+    public static final Operation<ConfigFiles, Empty> STORE =
+            new Operation<>("commit-config", ConfigFiles.class, Empty.class);
+
+    /**
+     * The reply to {@link #READ_ACCEPTED}. Unless {@code stored}, the files' change is in progress or was interrupted.
+     */
+    public record AcceptedFiles(ConfigFiles files, boolean stored) {}
 
     /** See {@link ConfigFiles#revision}. */
     public record Revision(long revision) {}
@@ -30,7 +45,7 @@ public final class ConfigOperations {
      * A node's answer to a step of a change.
      *
      * @param granted whether the change holds the node's reservation
-     * @param highestRevision the highest that the node has reserved or stored
+     * @param highestRevision the highest that the node has reserved, accepted or stored
      */
     public record Vote(boolean granted, long highestRevision) {}
 

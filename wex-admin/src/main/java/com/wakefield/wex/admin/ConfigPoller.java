@@ -69,7 +69,7 @@ final class ConfigPoller {
                         .computeIfAbsent(
                                 replica.getEndpoint(Service.ADMIN),
                                 endpoint -> new AdminConnection(loop, endpoint, credentials))
-                        .sendRequest(ConfigOperations.READ, new ConfigOperations.Revision(version.getRevision()));
+                        .sendRequest(ConfigOperations.READ, version.files().toOrdinal());
                 Replies.runWhenDone(reply, loop::execute, () -> {
                     if (reply.isCompletedExceptionally()) {
                         onFailure(replica.name() + ": " + Replies.describeFailure(reply));
@@ -81,7 +81,7 @@ final class ConfigPoller {
         }
 
         private void onReply(ConfigFiles files) {
-            if (files.revision() > listener.getVersion().getRevision()) {
+            if (files.toOrdinal().follows(listener.getVersion().files().toOrdinal())) {
                 listener.onNewerFiles(files);
             }
             if (++replyCount == ConfigOperations.QUORUM) {

@@ -2,9 +2,9 @@ package com.wakefield.wex.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.admin.ConfigOperations.Vote;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
@@ -13,6 +13,7 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,8 +37,9 @@ public final class ConfigService {
     private final ConfigStore store;
     private final Credentials nodeCredentials;
     private final Function<ConfigVersion, CompletableFuture<?>> applier;
+    private final ConfigAcceptor acceptor;
     private ConfigVersion version;
-    private long reservedRevision;
+    private boolean areEditableFilesCurrent;
 
     /** Completes when the node has applied {@link #version}. Null until a quorum has confirmed the first. */
     private @Nullable CompletableFuture<?> application;
@@ -58,9 +60,10 @@ public final class ConfigService {
         this.store = store;
         this.applier = applier;
         this.version = storedVersion;
+        this.acceptor = new ConfigAcceptor(storedVersion, node);
         this.nodeCredentials = createNodeCredentials(version.directory());
         updateLogins();
-        registry.register(ConfigOperations.READ, (username, known) -> readFiles(username, known.revision()));
+        registry.register(ConfigOperations.READ, this::readFiles);
         // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
         int partition = node.kind() == NodeKind.REPLICA
                 ? node.partition() + 1
@@ -73,35 +76,44 @@ public final class ConfigService {
         return new Credentials(NODE_USERNAME, directory.readSecret());
     }
 
-    private ConfigFiles readFiles(String username, long knownRevision) {
+    private ConfigFiles readFiles(String username, ConfigOrdinal known) {
         if (application == null && !username.equals(NODE_USERNAME)) {
             // The operator may have been revoked while this node was down.
             throw new OperationException("the node is starting, and waits for two replicas of any partition");
         }
-        return version.getRevision() > knownRevision
+        return version.files().toOrdinal().follows(known)
                 ? version.files()
                 : new ConfigFiles(version.getRevision(), Map.of());
     }
 
-    private Vote reserveRevision(long revision) {
-        boolean granted = revision > getHighestRevision();
-        if (granted) {
-            reservedRevision = revision;
-        }
-        return new Vote(granted, getHighestRevision());
-    }
-
-    private CompletableFuture<Vote> storeFiles(String operator, ConfigFiles files) {
-        if (files.revision() > version.getRevision()) {
+    private CompletableFuture<Empty> storeFiles(String operator, ConfigFiles files) {
+        if (files.toOrdinal().follows(version.files().toOrdinal())) {
             installFiles(files, "operator " + operator);
         }
-        // A restart forgets the reservation, which can only make a change fail.
-        Vote vote = new Vote(reservedRevision == files.revision(), getHighestRevision());
-        return requireNonNull(application).thenApply(applied -> vote);
+        return requireNonNull(application).thenApply(applied -> new Empty());
     }
 
-    private long getHighestRevision() {
-        return Math.max(reservedRevision, version.getRevision());
+    /** Finishes what a process of this host that died or was suspended has left undone. */
+    private void updateEditableFiles() {
+        try {
+            areEditableFilesCurrent = store.tryUpdateEditableFiles(Duration.ZERO);
+        } catch (InputException | UncheckedIOException e) {
+            LOG.warn("cannot check the editable files: {}", e.getMessage());
+        }
+    }
+
+    private void startServing() {
+        if (!store.hasPublishedCopy()) {
+            store.storeFiles(version.files());
+        }
+        store.listEditedFiles(version.files())
+                .forEach(file -> LOG.warn("{} has unpublished edits; run 'wex admin publish-config'", file));
+        application = applier.apply(version);
+        registry.register(
+                ConfigOperations.RESERVE, (operator, request) -> acceptor.reserveRevision(request.revision()));
+        registry.register(ConfigOperations.READ_ACCEPTED, (operator, request) -> acceptor.getAcceptedFiles());
+        registry.register(ConfigOperations.ACCEPT, (operator, files) -> acceptor.acceptFiles(files));
+        registry.registerAsync(ConfigOperations.STORE, this::storeFiles);
     }
 
     private void installFiles(ConfigFiles files, String source) {
@@ -116,6 +128,8 @@ public final class ConfigService {
                 version.files(),
                 source,
                 version.files().listDifferences(oldFiles));
+        acceptor.onFilesStored(version.files());
+        areEditableFilesCurrent = false;
         updateLogins();
         if (application != null) {
             application = applier.apply(version);
@@ -149,9 +163,10 @@ public final class ConfigService {
         @Override
         public void onQuorum() {
             if (application == null) {
-                application = applier.apply(version);
-                registry.register(ConfigOperations.RESERVE, (operator, request) -> reserveRevision(request.revision()));
-                registry.registerAsync(ConfigOperations.STORE, ConfigService.this::storeFiles);
+                startServing();
+            }
+            if (!areEditableFilesCurrent) {
+                updateEditableFiles();
             }
         }
     }

@@ -19,7 +19,6 @@ import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +42,10 @@ class ConfigPollerTest {
                     new AdminServer(simulation.startProcess("host").getLoop(), replica.getEndpoint(Service.ADMIN));
             server.setLogins(List.of(CREDENTIALS));
             server.createRegistry(Runnable::run)
-                    .register(ConfigOperations.READ, (username, known) -> new ConfigFiles(publishedRevision, Map.of()));
+                    .register(
+                            ConfigOperations.READ,
+                            (username, known) -> new ConfigFiles(
+                                    publishedRevision, version.files().textsByName()));
         }
     }
 

@@ -16,12 +16,19 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 
-/** Writes a file that appears only once it is complete and synced. A crash leaves the old content or the new. */
+/**
+ * Writes a file that appears only once it is complete and synced. A crash leaves the old content or the new. Concurrent
+ * writers do not share a temporary file, so the last commit wins.
+ */
 public final class AtomicFile implements AutoCloseable {
+    /** Ends the name of the temporary file, which a killed writer leaves behind. */
+    public static final String TEMPORARY_SUFFIX = ".tmp";
+
     private final Path file;
     private final Path temporaryFile;
     private final FileChannel channel;
@@ -29,8 +36,8 @@ public final class AtomicFile implements AutoCloseable {
     /** Starts the new content of {@code file}, which has {@code attributes} from the moment it exists. */
     public AtomicFile(Path file, FileAttribute<?>... attributes) throws IOException {
         this.file = file.toAbsolutePath();
-        this.temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.deleteIfExists(temporaryFile);
+        this.temporaryFile = file.resolveSibling(file.getFileName() + "."
+                + Long.toHexString(ThreadLocalRandom.current().nextLong()) + TEMPORARY_SUFFIX);
         this.channel = FileChannel.open(temporaryFile, Set.of(CREATE_NEW, WRITE), attributes);
     }
 

@@ -29,6 +29,7 @@ public record ClusterConfig(
         List<MemberRules> members,
         Map<Integer, String> removedSessions,
         List<MarketCommand> startOfDayCommands,
+        List<RenamedSymbolsFile.Rename> renamedSymbols,
         long revision) {
     public ClusterConfig {
         nodes = List.copyOf(nodes);
@@ -37,6 +38,7 @@ public record ClusterConfig(
         members = List.copyOf(members);
         removedSessions = Map.copyOf(removedSessions);
         startOfDayCommands = List.copyOf(startOfDayCommands);
+        renamedSymbols = List.copyOf(renamedSymbols);
     }
 
     /** Describes a new cluster without TLS, whose market is open and whose members have no protections. */
@@ -58,6 +60,7 @@ public record ClusterConfig(
                 List.of(),
                 Map.of(),
                 List.of(),
+                List.of(),
                 0);
     }
 
@@ -78,6 +81,7 @@ public record ClusterConfig(
                 members,
                 removedSessions,
                 startOfDayCommands,
+                renamedSymbols,
                 revision);
     }
 
@@ -93,6 +97,7 @@ public record ClusterConfig(
                 members,
                 removedSessions,
                 startOfDayCommands,
+                renamedSymbols,
                 revision);
     }
 
@@ -108,6 +113,7 @@ public record ClusterConfig(
                 newMembers,
                 removedSessions,
                 startOfDayCommands,
+                renamedSymbols,
                 revision);
     }
 
@@ -123,6 +129,7 @@ public record ClusterConfig(
                 members,
                 removedSessions,
                 startOfDayCommands,
+                renamedSymbols,
                 revision);
     }
 
@@ -138,6 +145,7 @@ public record ClusterConfig(
                 members,
                 removedSessions,
                 startOfDayCommands,
+                renamedSymbols,
                 revision);
     }
 
@@ -246,7 +254,13 @@ public record ClusterConfig(
                         "member", List.of(), getMemberRules().keySet()));
     }
 
-    List<String> listSymbols() {
+    /** Returns whether a matcher that lists {@code symbol} during the day must halt it. */
+    public boolean isListedAsHalted(String symbol) {
+        return renamedSymbols.stream()
+                .anyMatch(rename -> rename.halted() && rename.newSymbol().equals(symbol));
+    }
+
+    public List<String> listSymbols() {
         return listings.stream().map(Listing::symbol).toList();
     }
 

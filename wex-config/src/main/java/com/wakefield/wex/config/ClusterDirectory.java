@@ -73,35 +73,42 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
 
     /** Reads the reference data and the secrets. */
     public ClusterConfig loadConfig() {
-        return loadConfigWith(CredentialsFile.read(path.resolve(CredentialsFile.NAME)));
+        return loadConfigWith(path, CredentialsFile.read(path.resolve(CredentialsFile.NAME)));
     }
 
-    /** Like {@link #loadConfig()}, but disabled members get passwords that no client has, whatever its protocol. */
-    ClusterConfig loadNodeConfig() {
-        List<Account> accounts = CredentialsFile.read(path.resolve(CredentialsFile.NAME));
-        Set<String> disabledMembers = DisabledMembersFile.read(path, accounts);
+    /**
+     * Like {@link #loadConfig()} for the CSV files of {@code filesPath}, but disabled members get passwords that no
+     * client has, whatever its protocol.
+     */
+    ClusterConfig loadNodeConfig(Path filesPath) {
+        List<Account> accounts = CredentialsFile.read(filesPath.resolve(CredentialsFile.NAME));
+        Set<String> disabledMembers = DisabledMembersFile.read(filesPath, accounts);
         String unknownPassword = deriveSecret("wex-disabled-member");
-        return loadConfigWith(accounts.stream()
-                .map(account ->
-                        disabledMembers.contains(account.member()) ? account.withPassword(unknownPassword) : account)
-                .toList());
+        return loadConfigWith(
+                filesPath,
+                accounts.stream()
+                        .map(account -> disabledMembers.contains(account.member())
+                                ? account.withPassword(unknownPassword)
+                                : account)
+                        .toList());
     }
 
-    private ClusterConfig loadConfigWith(List<Account> accounts) {
+    private ClusterConfig loadConfigWith(Path filesPath, List<Account> accounts) {
         int partitionCount = NodeCounts.of(getNodes()).partitions();
         ClusterDay day = readDay();
         return new ClusterConfig(
                 day,
                 clusterFile.settings(),
                 getNodes(),
-                SymbolsFile.readAssigned(path.resolve(SymbolsFile.NAME), partitionCount),
+                SymbolsFile.readAssigned(filesPath.resolve(SymbolsFile.NAME), partitionCount),
                 accounts,
                 deriveSecret("wex-day-" + day.formatClusterId() + "-" + day.dayCounter() + "-" + day.tradingDay()),
                 clusterFile.tls(),
-                MembersFile.read(path.resolve(MembersFile.NAME), accounts),
-                RemovedSessionsFile.read(path, accounts),
-                StartOfDayFile.read(path.resolve(StartOfDayFile.NAME)),
-                ConfigFiles.readRevision(path));
+                MembersFile.read(filesPath.resolve(MembersFile.NAME), accounts),
+                RemovedSessionsFile.read(filesPath, accounts),
+                StartOfDayFile.read(filesPath.resolve(StartOfDayFile.NAME)),
+                RenamedSymbolsFile.read(filesPath),
+                ConfigFiles.readRevision(filesPath));
     }
 
     /**

@@ -49,7 +49,12 @@ public record ClusterFile(
 
     /** Reads and validates {@code file}, or throws an {@link InputException}. */
     public static ClusterFile read(Path file) {
-        TomlSection root = TomlSection.parse(file);
+        return parse(file, TextFiles.read(file));
+    }
+
+    /** Like {@link #read}, as if {@code file} contained {@code text}. */
+    static ClusterFile parse(Path file, String text) {
+        TomlSection root = TomlSection.parse(file, text);
         int version = root.getInt("version", 1, Integer.MAX_VALUE);
         if (version > VERSION) {
             throw root.createError("version", "version " + version + " is not supported; expected " + VERSION);

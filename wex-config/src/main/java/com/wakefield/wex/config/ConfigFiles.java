@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,15 +27,24 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             DisabledMembersFile.NAME,
             RemovedSessionsFile.NAME,
             StartOfDayFile.NAME,
+            RenamedSymbolsFile.NAME,
+            EndedDaysFile.NAME,
             OperatorsFile.NAME,
             ClusterFile.NAME);
     static final String REVISION_FILE_NAME = "config.revision";
 
     private static final Pattern DATA_ROOT_LINE = Pattern.compile("(?m)^\\h*[\"']?data_root[\"']?\\h*=.*\\R");
+    private static final Pattern DAY_COUNTER_LINE =
+            Pattern.compile("(?m)^\\h*[\"']?day_counter[\"']?\\h*=\\h*(\\d{1,9})\\b");
     private static final Set<String> SECRET_NAMES = Set.of(CredentialsFile.NAME, OperatorsFile.NAME);
 
     public ConfigFiles {
         textsByName = Map.copyOf(textsByName);
+    }
+
+    /** Returns the position of these files among the cluster's configurations. */
+    public ConfigOrdinal toOrdinal() {
+        return parseOrdinal(textsByName.getOrDefault(ClusterFile.NAME, ""), revision);
     }
 
     /** Returns the names of the files that differ in {@code other}. */
@@ -48,6 +58,24 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     @Override
     public String toString() {
         return "revision " + revision;
+    }
+
+    /** Returns the names of the files that differ in {@code directory}, or are unreadable there. */
+    List<String> listEditedNames(Path directory) {
+        return NAMES.stream()
+                .filter(name -> textsByName.containsKey(name)
+                        ? !textsByName
+                                .get(name)
+                                .equals(tryReadSharedText(directory.resolve(name))
+                                        .orElse(null))
+                        : Files.exists(directory.resolve(name)))
+                .toList();
+    }
+
+    /** Like {@code read(directory).toOrdinal()}, but works on files that are half edited. */
+    static ConfigOrdinal readOrdinal(Path directory) {
+        return parseOrdinal(
+                tryReadSharedText(directory.resolve(ClusterFile.NAME)).orElse(""), readRevision(directory));
     }
 
     static ConfigFiles read(Path directory) {
@@ -74,6 +102,33 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             }
         }
         TextFiles.write(directory.resolve(REVISION_FILE_NAME), revision + "\n");
+    }
+
+    /** Makes {@code targetPath} a cluster directory with these files and the secret of {@code clusterPath}. */
+    void writeWithSecret(Path clusterPath, Path targetPath) {
+        write(targetPath);
+        TextFiles.writeSecret(
+                targetPath.resolve(ClusterDirectory.SECRET_FILE_NAME),
+                TextFiles.read(clusterPath.resolve(ClusterDirectory.SECRET_FILE_NAME)));
+    }
+
+    /** Parses the cluster file as if it were in {@code clusterPath}, where its relative paths start. */
+    public ClusterFile parseClusterFile(Path clusterPath) {
+        return ClusterFile.parse(clusterPath.resolve(ClusterFile.NAME), textsByName.getOrDefault(ClusterFile.NAME, ""));
+    }
+
+    private static ConfigOrdinal parseOrdinal(String clusterText, long revision) {
+        Matcher line = DAY_COUNTER_LINE.matcher(clusterText);
+        return new ConfigOrdinal(
+                line.find() ? Integer.parseInt(line.group(1)) : ConfigOrdinal.NONE.dayCounter(), revision);
+    }
+
+    private static Optional<String> tryReadSharedText(Path file) {
+        try {
+            return Optional.of(readSharedText(file));
+        } catch (InputException e) {
+            return Optional.empty();
+        }
     }
 
     private static String readSharedText(Path file) {

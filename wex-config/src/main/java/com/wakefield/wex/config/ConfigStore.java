@@ -4,31 +4,40 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads and replaces the files of a cluster directory as a unit. The nodes and commands of a host share the directory,
- * so all of that happens under a file lock. New files are first committed to a subdirectory, from which the next reader
- * finishes a replacement that a crash has interrupted.
+ * The configuration in a cluster directory, which the nodes and commands of a host share. They work from its published
+ * copy, which no edit changes and no lock guards. Only updating the editable files takes a lock, and if its holder is
+ * suspended, that update is left to a later call.
  */
 public final class ConfigStore {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigStore.class);
+
+    /** Where the first two releases committed new files before they replaced the editable ones. */
     private static final String PENDING_DIRECTORY_NAME = "config.pending";
+
     private static final String DRAFT_DIRECTORY_NAME = "config.draft";
-    private static final String PREVIOUS_DIRECTORY_NAME = "config.previous";
-    private static final String HISTORY_DIRECTORY_NAME = "config.history";
     private static final String LOCK_FILE_NAME = "config.lock";
+
+    /** Well below the handshake timeout of an admin port, whose thread waits for this long. */
+    public static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
 
     private final Path path;
     private final Supplier<ClusterDirectory> opener;
+    private final PublishedCopies copies;
+    private final EditableFiles editableFiles;
 
     public ConfigStore(Path path) {
         this(path, () -> ClusterDirectory.open(path));
@@ -40,41 +49,94 @@ public final class ConfigStore {
         PastDays.requireCurrentDay(path);
         this.path = path;
         this.opener = opener;
+        this.copies = new PublishedCopies(path);
+        this.editableFiles = new EditableFiles(path, copies, opener);
     }
 
-    /** Reads and validates every file, or throws an {@link InputException}. */
+    /** Reads and validates the editable files, or throws an {@link InputException}. */
     public ConfigVersion loadVersion() {
-        // Parsing under the lock would make a host's nodes take turns. So parse, and repeat if the files have changed.
-        while (true) {
-            ConfigFiles files = readFiles();
-            try {
-                ConfigVersion version = readVersion(opener.get());
-                if (readFiles().equals(files)) {
-                    return version;
-                }
-            } catch (InputException e) {
-                if (readFiles().equals(files)) {
-                    throw e;
-                }
+        finishPendingInstallation();
+        tryUpdateEditableFiles(LOCK_TIMEOUT);
+        return readWhileUnchanged(() -> ConfigFiles.read(path), files -> ConfigVersion.read(opener.get(), path));
+    }
+
+    /**
+     * Returns the configuration in force: the published files, or the editable ones until there is a published copy.
+     * Its settings, TLS and addresses are those of this host's cluster file, so that editing them and restarting works.
+     */
+    public ConfigVersion loadPublishedVersion() {
+        finishPendingInstallation();
+        if (!hasPublishedCopy()) {
+            ConfigVersion version = loadVersion();
+            // An installation that began meanwhile may have replaced only some of the files.
+            if (!hasPublishedCopy()) {
+                return version;
+            }
+        }
+        return copies.readNewest(
+                copyPath -> ConfigVersion.read(openDirectoryFor(ConfigFiles.read(copyPath)), copyPath));
+    }
+
+    public boolean hasPublishedCopy() {
+        return editableFiles.hasPublishedCopy();
+    }
+
+    /** Like {@link #storeFiles}, and returns the configuration that is then in force. */
+    public ConfigVersion installFiles(ConfigFiles files) {
+        storeFiles(files);
+        return loadPublishedVersion();
+    }
+
+    /** Validates {@code files} and makes them the published copy, unless that is as new. */
+    public void storeFiles(ConfigFiles files) {
+        if (!files.toOrdinal().follows(copies.findNewest())) {
+            tryUpdateEditableFiles(LOCK_TIMEOUT);
+            return;
+        }
+        // The lock only saves the other nodes of this host from writing the same copy.
+        try (LockFile lock = tryLock(LOCK_TIMEOUT)) {
+            if (files.toOrdinal().follows(copies.findNewest())) {
+                copies.addCopy(
+                        files,
+                        copyPath ->
+                                ConfigVersion.read(new ClusterDirectory(path, files.parseClusterFile(path)), copyPath));
+            }
+            if (lock != null) {
+                tryUpdateUnderLock();
             }
         }
     }
 
-    /**
-     * Validates and stores {@code files} unless the directory has their revision or a higher one. Returns its content.
-     */
-    public ConfigVersion installFiles(ConfigFiles files) {
-        runLocked(() -> {
-            ConfigFiles oldFiles = ConfigFiles.read(path);
-            if (files.revision() > oldFiles.revision()) {
-                ConfigVersion draft = readVersion(writeDraft(files));
-                keepReplacedFiles(oldFiles, files);
-                keepOldFiles(oldFiles, draft.config().day());
-                renameSubdirectory(DRAFT_DIRECTORY_NAME, PENDING_DIRECTORY_NAME);
-                finishInstallation();
-            }
-        });
-        return loadVersion();
+    /** Returns whether the editable files follow the published copy, after waiting up to {@code lockTimeout}. */
+    public boolean tryUpdateEditableFiles(Duration lockTimeout) {
+        if (!editableFiles.needsUpdate()) {
+            return true;
+        }
+        try (LockFile lock = tryLock(lockTimeout)) {
+            return lock != null && tryUpdateUnderLock();
+        }
+    }
+
+    /** Returns the editable files that are edits of {@code publishedFiles}. */
+    public List<Path> listEditedFiles(ConfigFiles publishedFiles) {
+        if (ConfigFiles.readRevision(path) != publishedFiles.revision()) {
+            return List.of();
+        }
+        List<String> names = publishedFiles.listEditedNames(path);
+        boolean isBeingReplaced = copies.findNewest().follows(publishedFiles.toOrdinal());
+        return isBeingReplaced ? List.of() : names.stream().map(path::resolve).toList();
+    }
+
+    /** Returns where the unpublished edits are kept that installations have replaced since the last call. */
+    public List<Path> takeReplacedEdits() {
+        return editableFiles.takeReplacedEdits();
+    }
+
+    /** Returns the logins for commands. An operator may have entered a secret that was rotated on another host. */
+    public List<Credentials> readOperators(ConfigVersion publishedVersion) {
+        return editableFiles.isOlderThan(publishedVersion.files().toOrdinal())
+                ? publishedVersion.operators()
+                : OperatorsFile.read(path.resolve(OperatorsFile.NAME));
     }
 
     /**
@@ -83,134 +145,117 @@ public final class ConfigStore {
      * @throws IllegalArgumentException if running nodes cannot apply the change
      */
     public ConfigFiles editFiles(ConfigFiles files, long newRevision, Consumer<ClusterDirectory> editor) {
-        return callLocked(() -> {
-            ClusterDirectory draft = writeDraft(files);
+        Path draftPath = createDraftDirectory();
+        try {
+            files.writeWithSecret(path, draftPath);
+            ClusterDirectory draft = ClusterDirectory.open(draftPath);
             ClusterConfig oldConfig = draft.loadConfig();
             editor.accept(draft);
-            ConfigVersion edited = readVersion(ClusterDirectory.open(draft.path()));
+            ConfigVersion edited = ConfigVersion.read(ClusterDirectory.open(draftPath), draftPath);
             ConfigTransitions.requireValid(oldConfig, edited.config());
             return new ConfigFiles(newRevision, edited.files().textsByName());
-        });
+        } finally {
+            IoUtil.delete(draftPath.toFile(), true);
+        }
     }
 
     /**
      * Rewrites a cluster file of version 1, after which neither a new secret nor an edited date changes its identity.
      */
     public void upgradeClusterFile() {
-        runLocked(() -> {
-            Path file = path.resolve(ClusterFile.NAME);
-            String text = TextFiles.read(file);
-            String upgradedText = ConfigFiles.upgradeClusterText(file, text);
-            if (!upgradedText.equals(text)) {
-                TextFiles.write(file, upgradedText);
-                new FileSystemDisk(path).syncDirectory();
-            }
-        });
-    }
-
-    /** Marks the files as outdated, whatever their revision, so that those of any replica replace them. */
-    public void resetRevision() {
-        runLocked(() -> TextFiles.write(path.resolve(ConfigFiles.REVISION_FILE_NAME), "0\n"));
-    }
-
-    /** Returns the day of {@code files}, without installing them. */
-    public ClusterDay readDay(ConfigFiles files) {
-        return callLocked(() -> writeDraft(files).readDay());
-    }
-
-    private ConfigFiles readFiles() {
-        return callLocked(() -> ConfigFiles.read(path));
-    }
-
-    private static ConfigVersion readVersion(ClusterDirectory directory) {
-        List<Credentials> operators = OperatorsFile.read(directory.path().resolve(OperatorsFile.NAME));
-        return new ConfigVersion(ConfigFiles.read(directory.path()), directory, directory.loadNodeConfig(), operators);
-    }
-
-    private ClusterDirectory writeDraft(ConfigFiles files) {
-        Path draftPath = path.resolve(DRAFT_DIRECTORY_NAME);
-        writeClusterDirectory(files, draftPath);
-        return ClusterDirectory.open(draftPath);
-    }
-
-    private void writeClusterDirectory(ConfigFiles files, Path targetPath) {
-        files.write(targetPath);
-        TextFiles.writeSecret(
-                targetPath.resolve(ClusterDirectory.SECRET_FILE_NAME),
-                TextFiles.read(path.resolve(ClusterDirectory.SECRET_FILE_NAME)));
-    }
-
-    /** A command's rewrite drops comments and extra columns, of which these files may be the only copy. */
-    private void keepReplacedFiles(ConfigFiles oldFiles, ConfigFiles newFiles) {
-        Map<String, String> replacedTexts = new HashMap<>(oldFiles.textsByName());
-        replacedTexts.keySet().retainAll(oldFiles.listDifferences(newFiles));
-        if (!replacedTexts.isEmpty()) {
-            Path historyPath = path.resolve(HISTORY_DIRECTORY_NAME);
-            new ConfigFiles(oldFiles.revision(), replacedTexts)
-                    .write(historyPath.resolve("before-" + newFiles.revision()));
-            new FileSystemDisk(historyPath).syncDirectory();
+        Path file = path.resolve(ClusterFile.NAME);
+        String text = TextFiles.read(file);
+        if (!ConfigFiles.upgradeClusterText(file, text).equals(text)) {
+            runUpgradeStep(() -> TextFiles.write(file, ConfigFiles.upgradeClusterText(file, TextFiles.read(file))));
         }
     }
 
-    /** Keeps any unpublished edits. A day's last files become a cluster directory over that day's data. */
-    private void keepOldFiles(ConfigFiles oldFiles, ClusterDay newDay) {
-        oldFiles.write(path.resolve(PREVIOUS_DIRECTORY_NAME));
-        ClusterDirectory directory = opener.get();
-        int tradingDay = directory.clusterFile().tradingDay();
-        Path dayPath = directory.getPastDayDirectory(tradingDay);
-        if (directory.readDay().precedes(newDay) && !hasLaterRevision(dayPath, oldFiles)) {
-            Path dataRoot = directory.getPastDayDataRoot(tradingDay);
-            PastDays.writeMarker(dayPath);
-            writeClusterDirectory(oldFiles, dayPath);
-            directory
-                    .clusterFile()
-                    .withDataRoot(dataRoot.startsWith(directory.path()) ? dayPath.relativize(dataRoot) : dataRoot)
-                    .write(dayPath.resolve(ClusterFile.NAME));
-        }
-    }
-
-    /** Files that were restored from a backup must not replace those that the day ended on. */
-    private static boolean hasLaterRevision(Path dayPath, ConfigFiles files) {
-        return ClusterDirectory.exists(dayPath) && ConfigFiles.readRevision(dayPath) > files.revision();
-    }
-
-    private void finishInstallation() {
-        Path pendingPath = path.resolve(PENDING_DIRECTORY_NAME);
-        if (Files.exists(pendingPath)) {
-            ConfigFiles.read(pendingPath).write(path);
-            // Deleting is not atomic, and a partly deleted directory must not be installed.
-            renameSubdirectory(PENDING_DIRECTORY_NAME, DRAFT_DIRECTORY_NAME);
-        }
-    }
-
-    private void renameSubdirectory(String sourceName, String targetName) {
-        FileSystemDisk disk = new FileSystemDisk(path);
-        disk.rename(sourceName, targetName);
-        disk.syncDirectory();
-    }
-
-    private void runLocked(Runnable action) {
-        callLocked(() -> {
-            action.run();
-            return true;
-        });
-    }
-
-    private <T> T callLocked(Supplier<T> action) {
-        Path file = path.resolve(LOCK_FILE_NAME);
-        // A file lock excludes only other processes.
-        synchronized (ConfigStore.class) {
-            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-                channel.lock();
-                try {
-                    finishInstallation();
-                    return action.get();
-                } finally {
-                    IoUtil.delete(path.resolve(DRAFT_DIRECTORY_NAME).toFile(), true);
+    /**
+     * Repeats {@code reader}, also after an {@link InputException}, until {@code state} is the same before and after.
+     */
+    static <S, T> T readWhileUnchanged(Supplier<S> state, Function<S, T> reader) {
+        while (true) {
+            S oldState = state.get();
+            try {
+                T result = reader.apply(oldState);
+                if (state.get().equals(oldState)) {
+                    return result;
                 }
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot lock " + file + ": " + e, e);
+            } catch (InputException e) {
+                if (state.get().equals(oldState)) {
+                    throw e;
+                }
             }
         }
+    }
+
+    private ClusterDirectory openDirectoryFor(ConfigFiles publishedFiles) {
+        boolean isOutdated = editableFiles.isOlderThan(publishedFiles.toOrdinal());
+        ClusterDirectory local = opener.get();
+        ClusterFile published = publishedFiles.parseClusterFile(path);
+        return !isOutdated
+                        && local.readDay().equals(published.day())
+                        && ConfigTransitions.keepsReplicaSets(published.nodes(), local.getNodes())
+                ? local
+                : new ClusterDirectory(
+                        path, published.withDataRoot(local.clusterFile().dataRoot()));
+    }
+
+    /** The published copy is in force without this update, so a failure must not stop a node or a halt. */
+    private boolean tryUpdateUnderLock() {
+        try {
+            if (editableFiles.needsUpdate()) {
+                editableFiles.updateFiles();
+            }
+            return true;
+        } catch (InputException | UncheckedIOException e) {
+            LOG.warn("cannot update the editable files of {}: {}", path, e.getMessage());
+            return false;
+        }
+    }
+
+    /** Concurrent commands get different directories. */
+    private Path createDraftDirectory() {
+        for (int index = 0; ; index++) {
+            Path draftPath = path.resolve(DRAFT_DIRECTORY_NAME + (index == 0 ? "" : "." + index));
+            try {
+                return Files.createDirectory(draftPath);
+            } catch (FileAlreadyExistsException e) {
+                LOG.debug("{} is in use", draftPath);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot create " + draftPath + ": " + e, e);
+            }
+        }
+    }
+
+    private void finishPendingInstallation() {
+        Path pendingPath = path.resolve(PENDING_DIRECTORY_NAME);
+        if (Files.notExists(pendingPath)) {
+            return;
+        }
+        runUpgradeStep(() -> {
+            if (Files.exists(pendingPath)) {
+                ConfigFiles.read(pendingPath).write(path);
+                // Deleting is not atomic, and a partly deleted directory must not be installed.
+                Path draftPath = createDraftDirectory();
+                FileSystemDisk disk = new FileSystemDisk(path);
+                disk.rename(PENDING_DIRECTORY_NAME, draftPath.getFileName().toString());
+                disk.syncDirectory();
+                IoUtil.delete(draftPath.toFile(), true);
+            }
+        });
+    }
+
+    private void runUpgradeStep(Runnable step) {
+        try (LockFile lock = tryLock(Duration.ofMinutes(1))) {
+            if (lock == null) {
+                throw new InputException(path.resolve(LOCK_FILE_NAME), "another process has held this lock for 60 s");
+            }
+            step.run();
+        }
+    }
+
+    private @Nullable LockFile tryLock(Duration timeout) {
+        return LockFile.tryAcquire(path.resolve(LOCK_FILE_NAME), timeout).orElse(null);
     }
 }

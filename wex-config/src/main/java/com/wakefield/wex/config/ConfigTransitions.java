@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The changes of configuration that no running cluster can adopt, because journals and sessions depend on the old
@@ -25,6 +26,9 @@ final class ConfigTransitions {
         } else if (!oldConfig.day().precedes(newConfig.day())) {
             throw new IllegalArgumentException(newConfig.day() + " does not follow " + oldConfig.day());
         }
+        newConfig.getMemberRules().keySet().stream()
+                .filter(Predicate.not(oldConfig.getMemberRules()::containsKey))
+                .forEach(member -> Names.requireVisible("member", member));
         Names.findCaseConflict("symbol", oldConfig.listSymbols(), newConfig.listSymbols())
                 .or(() -> Names.findCaseConflict(
                         "member",
@@ -33,6 +37,23 @@ final class ConfigTransitions {
                 .ifPresent(conflict -> {
                     throw new IllegalArgumentException(conflict);
                 });
+    }
+
+    /**
+     * Returns whether each replica set of {@code oldNodes} has the same members in {@code newNodes}, and no partition
+     * is added.
+     */
+    static boolean keepsReplicaSets(List<NodeConfig> oldNodes, List<NodeConfig> newNodes) {
+        try {
+            validateReplicaSets(describeTopology(oldNodes), describeTopology(newNodes));
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private static ClusterConfig describeTopology(List<NodeConfig> nodes) {
+        return new ClusterConfig(1970_01_01, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(), "");
     }
 
     private static void validateReplicaSets(ClusterConfig oldConfig, ClusterConfig newConfig) {

@@ -1,11 +1,26 @@
 package com.wakefield.wex.config;
 
 import com.wakefield.wex.transport.Credentials;
+import java.nio.file.Path;
 import java.util.List;
 
 /** One consistent reading of a cluster directory: the text of its files, and what they mean to a node. */
 public record ConfigVersion(
-        ConfigFiles files, ClusterDirectory directory, ClusterConfig config, List<Credentials> operators) {
+        ConfigFiles files,
+        ClusterDirectory directory,
+        ClusterConfig config,
+        List<Credentials> operators,
+        List<EndedDaysFile.EndedDay> endedDays) {
+    /** Parses the CSV files of {@code filesPath}, for the cluster file and the secret of {@code directory}. */
+    static ConfigVersion read(ClusterDirectory directory, Path filesPath) {
+        return new ConfigVersion(
+                ConfigFiles.read(filesPath),
+                directory,
+                directory.loadNodeConfig(filesPath),
+                OperatorsFile.read(filesPath.resolve(OperatorsFile.NAME)),
+                EndedDaysFile.read(filesPath));
+    }
+
     public long getRevision() {
         return files.revision();
     }

@@ -2,16 +2,34 @@ package com.wakefield.wex.config;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The rules for the names of nodes, members, operators and symbols. */
 public final class Names {
     private static final String PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,31}";
 
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}&&[^ ]]");
+
     private Names() {}
+
+    /** Throws an IllegalArgumentException if {@code name} could look like another because of an invisible character. */
+    static void requireVisible(String kind, String name) {
+        Matcher character = INVISIBLE_CHARACTER.matcher(name);
+        if (character.find()) {
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "%s '%s' contains the invisible character U+%04X; delete it",
+                    kind,
+                    INVISIBLE_CHARACTER.matcher(name).replaceAll("?"),
+                    name.codePointAt(character.start())));
+        }
+    }
 
     /**
      * Returns {@code name} if it can be a file name, a username and a spreadsheet cell, or throws an

@@ -6,7 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Recognizes the directories of earlier days. They hold the live cluster's addresses and secrets, but are read-only.
+ * Writes and recognizes the directories of earlier days. They hold the live cluster's addresses and secrets, but are
+ * read-only.
  */
 public final class PastDays {
     static final String DIRECTORY_NAME = "days";
@@ -37,7 +38,36 @@ public final class PastDays {
         }
     }
 
-    static void writeMarker(Path directory) {
+    /**
+     * Makes the directory of {@code tradingDay}, if there is one, name the data root of {@code directory}. The process
+     * that wrote it may not have known a node's {@code --data-root}.
+     */
+    public static void setDataRoot(ClusterDirectory directory, int tradingDay) {
+        Path dayPath = directory.getPastDayDirectory(tradingDay);
+        if (ClusterDirectory.exists(dayPath)) {
+            Path dataRoot = directory.getPastDayDataRoot(tradingDay);
+            Path file = dayPath.resolve(ClusterFile.NAME);
+            ClusterFile oldContent = ClusterFile.read(file);
+            Path newRoot = dataRoot.startsWith(directory.path()) ? dayPath.relativize(dataRoot) : dataRoot;
+            if (!newRoot.equals(oldContent.dataRoot())) {
+                oldContent.withDataRoot(newRoot).write(file);
+            }
+        }
+    }
+
+    /** Makes {@code lastFiles} of a day a cluster directory over that day's data. */
+    static void writeDirectory(ClusterDirectory directory, ConfigFiles lastFiles) {
+        int tradingDay = lastFiles.parseClusterFile(directory.path()).tradingDay();
+        Path dayPath = directory.getPastDayDirectory(tradingDay);
+        // Files that were restored from a backup must not replace those that the day ended on.
+        if (ConfigFiles.readRevision(dayPath) <= lastFiles.revision()) {
+            writeMarker(dayPath);
+            lastFiles.writeWithSecret(directory.path(), dayPath);
+            setDataRoot(directory, tradingDay);
+        }
+    }
+
+    private static void writeMarker(Path directory) {
         FileSystemDisk disk = new FileSystemDisk(directory);
         disk.open(MARKER_FILE_NAME).close();
         disk.syncDirectory();

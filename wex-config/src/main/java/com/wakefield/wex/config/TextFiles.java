@@ -11,6 +11,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads and writes small UTF-8 files. A write goes through an {@link AtomicFile}. */
 public final class TextFiles {
+    static final FileAttribute<?> SECRET_MODE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
     private TextFiles() {}
 
     /** Returns the content of {@code file} without a byte order mark, or throws an {@link InputException}. */
@@ -37,8 +40,8 @@ public final class TextFiles {
     }
 
     /** Writes a file that has mode 0600 from the moment it exists. */
-    static void writeSecret(Path file, CharSequence text) {
-        replaceFile(file, text, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    public static void writeSecret(Path file, CharSequence text) {
+        replaceFile(file, text, SECRET_MODE);
     }
 
     private static void replaceFile(Path file, CharSequence text, FileAttribute<?>... attributes) {

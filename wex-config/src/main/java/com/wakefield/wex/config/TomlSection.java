@@ -27,8 +27,8 @@ final class TomlSection {
     }
 
     /** Returns the root table of {@code file}. */
-    static TomlSection parse(Path file) {
-        TomlParseResult result = Toml.parse(TextFiles.read(file));
+    static TomlSection parse(Path file, String text) {
+        TomlParseResult result = Toml.parse(text);
         if (result.hasErrors()) {
             TomlParseError error = result.errors().get(0);
             throw new InputException(file, error.position().line(), "invalid TOML: " + error.getMessage());

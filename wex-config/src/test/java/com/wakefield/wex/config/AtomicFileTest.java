@@ -25,6 +25,19 @@ class AtomicFileTest {
     }
 
     @Test
+    void shouldCommitItsOwnContentWhileAnotherWriterIsUnfinished() throws IOException {
+        Path file = directory.resolve("trades.csv");
+        try (AtomicFile first = new AtomicFile(file);
+                AtomicFile second = new AtomicFile(file)) {
+            first.getOutput().write('a');
+            second.getOutput().write('b');
+            first.commit();
+        }
+
+        assertThat(file).hasContent("a");
+    }
+
+    @Test
     void shouldKeepEachOldFileWithOtherContent() throws IOException {
         for (char content : "abbc".toCharArray()) {
             try (AtomicFile target = new AtomicFile(directory.resolve("trades.csv"))) {

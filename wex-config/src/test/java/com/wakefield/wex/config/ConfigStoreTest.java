@@ -132,6 +132,46 @@ class ConfigStoreTest {
     }
 
     @Test
+    void shouldKeepTheReplacedFileWhenItsEditIsPublishedFromTheSameDirectory() {
+        store.installFiles(addMemberRow(1, "member-1"));
+        ConfigFiles edited = addMemberRow(2, "member-2");
+        TextFiles.write(path.resolve(MembersFile.NAME), edited.textsByName().get(MembersFile.NAME));
+
+        store.installFiles(edited);
+
+        assertThat(path.resolve("config.history/before-2/members.csv"))
+                .content()
+                .contains("member-1");
+        assertThat(path.resolve("config.previous/members.csv")).content().contains("member-1");
+        assertThat(store.takeReplacedEdits()).isEmpty();
+    }
+
+    @Test
+    void shouldInstallOverAnEditThatIsNotText() throws IOException {
+        store.installFiles(original.files());
+        Files.write(path.resolve(SymbolsFile.NAME), new byte[] {-1, -2});
+
+        store.installFiles(addMemberRow(1, "member-1"));
+
+        assertThat(store.loadVersion().getRevision()).isOne();
+        assertThat(store.takeReplacedEdits().get(0)).hasBinaryContent(new byte[] {-1, -2});
+    }
+
+    @Test
+    void shouldRefuseOnlyANewMemberWithAnInvisibleCharacter() {
+        String text = TextFiles.read(path.resolve(CredentialsFile.NAME)) + "99,member-1\u00A0,feed,f,p\n";
+
+        assertThatThrownBy(() -> store.editFiles(
+                        original.files(),
+                        1,
+                        draft -> TextFiles.write(draft.path().resolve(CredentialsFile.NAME), text)))
+                .hasMessageContaining("member 'member-1?' contains the invisible character U+00A0");
+        TextFiles.write(path.resolve(CredentialsFile.NAME), text);
+        assertThat(store.editFiles(store.loadVersion().files(), 1, draft -> {}).revision())
+                .isOne();
+    }
+
+    @Test
     void shouldRefuseToWriteInAPastDayOrACopyOfIt(@TempDir Path otherPath) throws IOException {
         store.installFiles(store.editFiles(
                 original.files(),

@@ -146,6 +146,8 @@ class OperatorCommandsTest {
                 Accounts.generateNextAccount(accounts, Set.of(), "member-1", AccessProtocol.NATIVE, new Random(1));
         accounts.add(added);
         applyRevision1(config.getNodes(NodeKind.GATEWAY), accounts, List.of());
+        applyRevision1(config.getNodes(NodeKind.REPLICA), accounts, List.of());
+        callPrimary(MarketOperations.EXECUTE, APPLY_REVISION_1);
 
         TestMember trader =
                 exchange.connect(new SessionOptions(exchange.getGatewayEndpoints(), added.credentials(), TRADING_DAY));
@@ -309,6 +311,7 @@ class OperatorCommandsTest {
                 config.tls(),
                 members,
                 Map.of(),
+                List.of(),
                 List.of(),
                 1);
         nodes.forEach(node ->

@@ -143,6 +143,7 @@ final class TestExchange implements AutoCloseable {
                 config.members(),
                 removedSessions,
                 config.startOfDayCommands(),
+                config.renamedSymbols(),
                 config.revision() + 1);
         nodes.forEach((nodeConfig, node) -> {
             if (getProcess(nodeConfig).isAlive()) {

@@ -8,10 +8,24 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The day's operator commands. They are part of the replicated state, so that showing them needs no journal scan. */
 final class AuditTrail {
+    /** Up to 2,000 characters, which end with a whole word if possible. */
+    private static final Pattern RECORD_TEXT = Pattern.compile("(?s).{1,2000}(?: |\\z)|.{2000}");
+
     private final List<AuditRecord> records = new ArrayList<>();
+
+    /** Splits a command line into texts that each fit a journal input. An ellipsis marks both sides of a split. */
+    static List<String> splitText(String text) {
+        List<String> texts = new ArrayList<>();
+        for (Matcher part = RECORD_TEXT.matcher(text); part.find(); ) {
+            texts.add((part.start() > 0 ? "... " : "") + part.group() + (part.end() < text.length() ? "..." : ""));
+        }
+        return texts.isEmpty() ? List.of(text) : texts;
+    }
 
     List<AuditRecord> copyRecords() {
         return List.copyOf(records);

@@ -66,7 +66,7 @@ final class CommandService {
     private record PendingCommand(
             long commandId,
             long epoch,
-            Queue<DirectBuffer> referenceInputs,
+            Queue<List<DirectBuffer>> referenceInputs,
             Queue<DirectBuffer> commandInputs,
             Outcome outcome,
             CompletableFuture<Outcome> reply) {}
@@ -101,7 +101,7 @@ final class CommandService {
     void collectMetrics(MetricSink sink) {
         sink.addGauge(
                 "reference_data_differences",
-                "On a primary, the listings and sessions in which its files differ from its matcher.",
+                "On a primary, the listings and sessions in which the published files differ from its matcher.",
                 isPrimary() ? differenceCount : 0);
     }
 
@@ -145,8 +145,8 @@ final class CommandService {
                 differenceCount = differences.size();
                 if (differenceCount > 0) {
                     LOG.error(
-                            "the matcher differs from this node's files, and keeps the journaled values (1 of {}): {};"
-                                    + " run 'wex admin publish-config', or undo the edits",
+                            "the matcher differs from the published files, and keeps the journaled values (1 of {}): {};"
+                                    + " run 'wex admin publish-config'",
                             differenceCount,
                             differences.get(0).description());
                 }
@@ -219,7 +219,12 @@ final class CommandService {
         } catch (IllegalArgumentException e) {
             throw new OperationException("invalid command: " + e.getMessage(), e);
         }
-        inputs.add(ControlInputs.encodeAudit(command.commandId(), operator, command.text()));
+        List<String> texts = AuditTrail.splitText(command.text());
+        for (int index = 0; index < texts.size(); index++) {
+            // The last record has the command's own ID, which marks it as complete.
+            long recordId = command.commandId() - (texts.size() - 1 - index);
+            inputs.add(ControlInputs.encodeAudit(recordId, operator, texts.get(index)));
+        }
         return inputs;
     }
 
@@ -227,7 +232,7 @@ final class CommandService {
             PendingCommand command, MarketStatus marketStatus, List<ReferenceData.Difference> differences) {
         for (ReferenceData.Difference difference : differences) {
             if (difference.isApplicable(marketStatus)) {
-                command.referenceInputs.addAll(difference.inputs());
+                command.referenceInputs.add(difference.inputs());
             } else {
                 command.outcome.remainingDifferences().add(difference.describeRefusal());
             }
@@ -249,8 +254,11 @@ final class CommandService {
     }
 
     private void journalNextInputs(PendingCommand command) {
-        for (int count = 0; count < INPUTS_PER_STEP && !command.referenceInputs.isEmpty(); count++) {
-            sequencer.appendOwnInput(command.referenceInputs.remove());
+        for (int count = 0; count < INPUTS_PER_STEP && !command.referenceInputs.isEmpty(); ) {
+            // No order may come between the inputs of one difference.
+            List<DirectBuffer> inputs = command.referenceInputs.remove();
+            inputs.forEach(sequencer::appendOwnInput);
+            count += inputs.size();
             comparisonTimer.schedule(COMPARISON_DELAY_NS);
         }
         while (command.referenceInputs.isEmpty() && !command.commandInputs.isEmpty()) {
@@ -277,11 +285,12 @@ final class CommandService {
             sessions.add(new MarketOperations.SessionStatus(session, requireNonNull(engine.findSessionRules(session))));
         }
         return new PartitionStatus(
-                engine.getTradingDay(),
+                tradingDay,
                 replica.getAppliedPosition(),
                 engine.getMarketStatus(),
                 engine.getRestingOrderCount(),
                 engine.hasUnfinishedMassCancel(),
+                engine.hasCommand(ReservedCommandIds.END_OF_DAY),
                 engine.getBlockedMemberIds(),
                 symbols,
                 sessions);

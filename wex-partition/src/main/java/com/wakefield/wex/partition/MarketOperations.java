@@ -23,7 +23,7 @@ public final class MarketOperations {
             new Operation<>("read-audit-trail", Empty.class, AuditRecords.class);
 
     /** The most characters that a command's text may have. */
-    public static final int MAX_TEXT_LENGTH = 2_000;
+    public static final int MAX_TEXT_LENGTH = 1_000_000;
 
     /**
      * One invocation of {@code wex admin}.
@@ -42,6 +42,7 @@ public final class MarketOperations {
      * A partition's state after the journal up to {@code position}.
      *
      * @param canceling whether a mass cancel, a kill switch or the close is still canceling orders
+     * @param ended whether the journal has the end of the day, after which it takes no command
      */
     public record PartitionStatus(
             int tradingDay,
@@ -49,6 +50,7 @@ public final class MarketOperations {
             MarketStatus marketStatus,
             int restingOrderCount,
             boolean canceling,
+            boolean ended,
             List<Long> blockedMemberIds,
             List<SymbolStatus> symbols,
             List<SessionStatus> sessions) {

@@ -67,8 +67,8 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
 
     /**
      * Returns the inputs that {@code engine} needs before it takes orders: the listings of a new day, and the rules of
-     * sessions that have none, which would otherwise trade without limits. Any other change waits for a command,
-     * because this node's files may be older than the journal, or half edited.
+     * sessions that have none, and so cannot trade. Any other change waits for a command, because this node's files may
+     * be older than the journal.
      */
     List<DirectBuffer> listMissingInputs(MatchingEngine engine) {
         List<DirectBuffer> inputs = new ArrayList<>();
@@ -105,7 +105,8 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         }
         for (Listing listing : listings.values()) {
             if (listing.partition() == partition) {
-                differences.add(describeNewListing(listing, List.of(encodeSymbolRules(listing))));
+                differences.add(
+                        describeNewListing(listing, List.of(encodeSymbolRules(listing), encodeFirstHalt(listing))));
             }
         }
     }
@@ -123,7 +124,8 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         }
         if (book.delisted()) {
             DirectBuffer relistInput = ControlInputs.encodeDelisting(book.symbol(), false);
-            differences.add(describeNewListing(listing, List.of(priceInput, encodeSymbolRules(listing), relistInput)));
+            differences.add(describeNewListing(
+                    listing, List.of(priceInput, encodeSymbolRules(listing), encodeFirstHalt(listing), relistInput)));
             return;
         }
         if (listing.referencePrice() != book.referencePrice()) {
@@ -185,6 +187,11 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
 
     private static String formatPercent(int basisPoints) {
         return BigDecimal.valueOf(basisPoints, 2) + "%";
+    }
+
+    /** The halt of a delisted book must not pass to the next company with that symbol. */
+    private DirectBuffer encodeFirstHalt(Listing listing) {
+        return ControlInputs.encodeHalt(Symbols.encode(listing.symbol()), config.isListedAsHalted(listing.symbol()));
     }
 
     private static DirectBuffer encodeSymbolRules(Listing listing) {

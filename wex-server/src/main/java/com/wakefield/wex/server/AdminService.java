@@ -11,6 +11,8 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -24,6 +26,9 @@ final class AdminService implements AutoCloseable {
     private @Nullable ConfigVersion version;
     private @Nullable Attachment attachment;
     private boolean closed;
+
+    /** A loop that has ended runs no more tasks, and its successor starts on the newest version. */
+    private final List<CompletableFuture<Boolean>> applications = new ArrayList<>();
 
     private record Attachment(Executor executor, Consumer<ConfigVersion> listener) {}
 
@@ -56,6 +61,7 @@ final class AdminService implements AutoCloseable {
     synchronized void detachLoop() {
         server.removeHandlers(requireNonNull(attachment).executor);
         attachment = null;
+        applications.forEach(application -> application.complete(true));
     }
 
     @Override
@@ -71,6 +77,8 @@ final class AdminService implements AutoCloseable {
             return synchronization;
         }
         CompletableFuture<Boolean> application = new CompletableFuture<>();
+        applications.removeIf(CompletableFuture::isDone);
+        applications.add(application);
         target.executor.execute(() -> {
             target.listener.accept(newVersion);
             application.complete(true);

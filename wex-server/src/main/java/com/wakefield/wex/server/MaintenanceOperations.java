@@ -38,10 +38,17 @@ public final class MaintenanceOperations {
      *
      * @param instanceId identifies the process. A pid would not: in a container it is the same after a restart
      */
-    public record NodeState(long instanceId, boolean detached, Node.Role role, boolean ready, boolean drained) {}
+    public record NodeState(
+            long instanceId,
+            boolean detached,
+            Node.Role role,
+            boolean ready,
+            boolean drainRequested,
+            boolean drained) {}
 
     private final OperationRegistry registry;
     private final Node node;
+    private boolean drainRequested;
 
     private MaintenanceOperations(OperationRegistry registry, Node node) {
         this.registry = registry;
@@ -55,6 +62,7 @@ public final class MaintenanceOperations {
         operations.registerAction(DRAIN, () -> {
             eventRecorder.recordEvent(Kind.DRAIN, "is draining");
             node.startDrain();
+            operations.drainRequested = true;
         });
         operations.registerAction(RESTART, MaintenanceOperations::scheduleExit);
     }
@@ -77,6 +85,6 @@ public final class MaintenanceOperations {
     }
 
     private NodeState getState() {
-        return new NodeState(INSTANCE_ID, DETACHED, node.getRole(), node.isReady(), node.isDrained());
+        return new NodeState(INSTANCE_ID, DETACHED, node.getRole(), node.isReady(), drainRequested, node.isDrained());
     }
 }

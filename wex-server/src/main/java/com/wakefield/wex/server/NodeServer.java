@@ -4,7 +4,9 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDirectory;
@@ -16,6 +18,7 @@ import com.wakefield.wex.server.log.ProcessLog;
 import com.wakefield.wex.transport.RestartRequiredException;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,7 +43,7 @@ public final class NodeServer {
     public NodeServer(ConfigStore store, NodeConfig node) {
         this.store = store;
         this.startedNode = node;
-        this.startVersion = store.loadVersion();
+        this.startVersion = store.loadPublishedVersion();
     }
 
     /**
@@ -68,7 +71,7 @@ public final class NodeServer {
         PidFile pidFile = PidFile.acquire(directory.getPidFile(startedNode), "node name " + name);
         PidFile dataLock = lockDataDirectory(dataDirectory);
         store.upgradeClusterFile();
-        AdminService admin = new AdminService(store, loadVersionFor(dataDirectory), startedNode);
+        AdminService admin = new AdminService(store, startVersion, startedNode);
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
         Optional<ReplicaOptions> recoveredAs = Optional.empty();
         while (!stopRequest.isDone()) {
@@ -94,26 +97,27 @@ public final class NodeServer {
         return PidFile.acquire(dataDirectory.resolve(DataDirectory.LOCK_FILE_NAME), "data directory " + dataDirectory);
     }
 
-    /** A cluster file that was restored alone has the current revision, so the replicas' files would not replace it. */
-    private ConfigVersion loadVersionFor(Path dataDirectory) {
-        ClusterDay day = startVersion.config().day();
-        if (IdentityFile.read(new FileSystemDisk(dataDirectory))
-                .filter(stored -> day.precedes(stored.day()))
-                .isEmpty()) {
-            return startVersion;
-        }
-        LOG.warn("the cluster file names {}, which is earlier than the data; fetching the current one", day);
-        store.resetRevision();
-        return store.loadVersion();
-    }
-
     private void prepareDataDirectory(ConfigVersion version, NodeConfig node) {
         DataDirectory directory = openDataDirectory(version);
         DataIdentity identity = DataIdentity.forNode(version.config(), node);
+        if (node.kind().isReplicated()) {
+            IdentityFile.read(new FileSystemDisk(version.directory().getDataDirectory(node)))
+                    .filter(stored -> stored.day().precedes(identity.day()))
+                    .ifPresent(stored -> recordDataRoot(version.directory(), stored.day()));
+        }
         switch (node.kind()) {
             case REPLICA -> directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
             case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
             default -> directory.prepareForDerivedData(identity);
+        }
+    }
+
+    private void recordDataRoot(ClusterDirectory directory, ClusterDay pastDay) {
+        try {
+            store.tryUpdateEditableFiles(ConfigStore.LOCK_TIMEOUT);
+            PastDays.setDataRoot(directory, pastDay.tradingDay());
+        } catch (InputException | UncheckedIOException e) {
+            LOG.warn("cannot record the data root of {}: {}", pastDay, e.getMessage());
         }
     }
 

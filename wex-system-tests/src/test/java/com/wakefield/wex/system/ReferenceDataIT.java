@@ -99,8 +99,8 @@ class ReferenceDataIT extends SystemTestBase {
         runAdmin("halt OLDCO");
         startWex("order enter --dir D buy 1 OLDCO 20").expectFailure("halted");
         WexProcess.waitUntil(
-                "the primary's error",
-                () -> NodeLogs.mergeTails(workingDirectory).contains("the matcher differs from this node's files"));
+                "a node's warning",
+                () -> NodeLogs.mergeTails(workingDirectory).contains("symbols.csv has unpublished edits"));
         runAdmin("close");
         expectAdminFailure("open", "the matchers differ from the files");
 

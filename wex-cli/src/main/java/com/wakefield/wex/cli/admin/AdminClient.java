@@ -6,6 +6,7 @@ import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -52,17 +53,38 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /**
-     * Changes the configuration of every node. {@code editor} rewrites files in a temporary copy of the current one.
+     * Changes the configuration of every node. {@code editor} rewrites files in a temporary copy of the current one. It
+     * runs again if another change comes first.
      */
     public Publication publishConfig(Consumer<ClusterDirectory> editor) {
-        return adoptOwnSecret(configClient.publishChange(editor));
+        return configClient.publishChange(editor);
     }
 
     /**
-     * Changes the configuration of every node to the local files. {@code addChecks} wraps the editor that copies them.
+     * Like {@link #publishConfig} for an editor that begins {@code tradingDay}, unless another command has done that.
      */
-    Publication publishLocalFiles(UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
-        return adoptOwnSecret(configClient.publishLocalFiles(addChecks));
+    Publication publishNextDay(int tradingDay, Consumer<ClusterDirectory> editor) {
+        return configClient.publishNextDay(tradingDay, editor);
+    }
+
+    /**
+     * Changes the configuration of every node to {@code edited}. {@code addChecks} wraps the editor that copies its
+     * files.
+     */
+    Publication publishLocalFiles(ConfigVersion edited, UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+        return configClient.publishLocalFiles(edited, addChecks);
+    }
+
+    void finishInterruptedChange() {
+        configClient.finishInterruptedChange();
+    }
+
+    ConfigVersion getVersion() {
+        return configClient.getVersion();
+    }
+
+    ConfigStore getStore() {
+        return configClient.getStore();
     }
 
     void requireNoLocalEdits() {
@@ -114,13 +136,12 @@ public final class AdminClient implements AutoCloseable {
         loop.close();
     }
 
-    /** The change may have rotated it. */
-    private Publication adoptOwnSecret(Publication publication) {
-        operator = configClient.getVersion().operators().stream()
+    /** A change may have rotated it. */
+    void adoptOwnSecret(List<Credentials> operators) {
+        operator = operators.stream()
                 .filter(candidate -> candidate.username().equals(operator.username()))
                 .findFirst()
                 .orElse(operator);
-        return publication;
     }
 
     private <R> NodeReplies<R> collectReplies(Map<NodeConfig, CompletableFuture<R>> futures) {

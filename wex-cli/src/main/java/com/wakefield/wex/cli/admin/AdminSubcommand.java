@@ -52,7 +52,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         if (PastDays.isPastDay(directoryOption.getPath()) && runOnPastDay(directoryOption.getPath())) {
             return 0;
         }
-        ConfigVersion version = new ConfigStore(directoryOption.getPath()).loadVersion();
+        ConfigVersion version = new ConfigStore(directoryOption.getPath()).loadPublishedVersion();
         try (AdminClient client = new AdminClient(
                 version,
                 operatorOption.selectOperator(version),
@@ -91,8 +91,12 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     /** Journals {@code commands}, which may be none, with this command line and its operator. */
     protected final void journalCommands(AdminClient client, List<MarketCommand> commands) {
-        new Primaries(client).executeCommands(formatCommandLine(), 0, commands);
+        journalCommands(new Primaries(client), commands);
         printProgress("every partition has journaled: " + formatCommandLine());
+    }
+
+    final void journalCommands(Primaries primaries, List<MarketCommand> commands) {
+        primaries.executeCommands(formatCommandLine(), 0, commands);
     }
 
     /**
@@ -114,9 +118,12 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     final void finishChange(AdminClient client, Publication publication, List<MarketCommand> commands) {
         warnOfMissedNodes(publication);
-        new Primaries(client)
-                .executeCommands(formatCommandLine(), client.getConfig().revision(), commands);
-        publication.requireComplete();
+        new Primaries(client).journalChange(formatCommandLine(), publication, commands);
+        if (!client.getStore().tryUpdateEditableFiles(client.getTimeout())) {
+            throw new IllegalStateException(
+                    "the change is in force, but the editable files of " + directoryOption.getPath()
+                            + " lack it; resume or end any suspended process that holds config.lock, and run 'wex admin status'");
+        }
         printProgress("every partition has journaled: " + formatCommandLine());
     }
 

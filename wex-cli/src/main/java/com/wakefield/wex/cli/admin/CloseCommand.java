@@ -13,7 +13,6 @@ final class CloseCommand extends AdminSubcommand {
     @Override
     protected void runCommand(AdminClient client) throws IOException {
         journalCommands(client, List.of(MarketCommand.forMarket(MarketCommand.Action.CLOSE)));
-        TradeExport export = new TradeExport(client, new Primaries(client).waitForSettledStatuses());
-        getOutput().println(export.writeFile(this::printProgress));
+        getOutput().println(TradeExport.exportTrades(client, this::printProgress));
     }
 }

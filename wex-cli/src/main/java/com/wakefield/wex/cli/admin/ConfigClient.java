@@ -1,54 +1,76 @@
 package com.wakefield.wex.cli.admin;
 
-import static java.util.Comparator.comparingLong;
-import static java.util.stream.Collectors.toSet;
+import static java.util.Comparator.comparing;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.ConfigOperations;
-import com.wakefield.wex.admin.ConfigOperations.Revision;
-import com.wakefield.wex.admin.ConfigOperations.Vote;
+import com.wakefield.wex.admin.ConfigOperations.AcceptedFiles;
+import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
-import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /** The operator's side of the {@link ConfigOperations}. It keeps the local cluster directory current. */
 final class ConfigClient {
-    private static final Revision NO_REVISION = new Revision(-1);
+    private static final int NO_NEXT_DAY = 0;
+    private static final int MAX_ATTEMPT_COUNT = 12;
+    private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(50);
+    private static final long MAX_BACKOFF_NS = SECONDS.toNanos(4);
 
     private final AdminClient client;
     private final ConfigStore store;
+    private final Path path;
     private final Predicate<ClusterDay> acceptsDay;
-    private final ConfigVersion startVersion;
     private ConfigVersion version;
     private boolean isCurrent;
 
     ConfigClient(AdminClient client, ConfigVersion version, Predicate<ClusterDay> acceptsDay) {
         this.acceptsDay = acceptsDay;
-        this.startVersion = version;
         this.client = client;
-        this.store = new ConfigStore(version.directory().path());
+        this.path = version.directory().path();
+        this.store = new ConfigStore(path);
         this.version = version;
     }
 
-    /** Returns the cluster's configuration. The first call asks the replicas for a newer one than the directory's. */
+    /**
+     * Returns the cluster's configuration. The first call asks the replicas for a newer one than the directory's, and
+     * decides the day of the command, which only {@link #publishNextDay} changes.
+     */
     ConfigVersion getVersion() {
         if (!isCurrent) {
-            installNewestFiles(client.callNodesUntil(
-                    getReplicas(), ConfigOperations.READ, new Revision(version.getRevision()), this::hasReadQuorum));
+            ConfigOrdinal known = store.hasPublishedCopy() ? version.files().toOrdinal() : ConfigOrdinal.NONE;
+            NodeReplies<ConfigFiles> reads = readFromQuorum(ConfigOperations.READ, known);
+            ConfigFiles newestFiles = reads.replies().values().stream()
+                    .max(comparing(ConfigFiles::toOrdinal))
+                    .orElseThrow(() -> new OperationException("no replica answered; " + reads.describeFailures()));
+            boolean isNewer = newestFiles.toOrdinal().follows(version.files().toOrdinal());
+            requireAcceptedDay(
+                    isNewer ? parseDay(newestFiles) : version.config().day());
+            if (newestFiles.toOrdinal().follows(known)) {
+                version = store.installFiles(newestFiles);
+            } else {
+                store.tryUpdateEditableFiles(Duration.ZERO);
+            }
             isCurrent = true;
         }
         return version;
@@ -58,26 +80,38 @@ final class ConfigClient {
         isCurrent = true;
     }
 
-    /** Publishes the cluster's files as changed by {@code editor}. */
+    ConfigStore getStore() {
+        return store;
+    }
+
+    /** Publishes the cluster's files as changed by {@code editor}, which runs again after a concurrent change. */
     Publication publishChange(Consumer<ClusterDirectory> editor) {
-        return publishFiles((clusterFiles, revision) -> {
+        return publishNextDay(NO_NEXT_DAY, editor);
+    }
+
+    /** Like {@link #publishChange}, but if another command has chosen the files of {@code nextDay}, those count. */
+    Publication publishNextDay(int nextDay, Consumer<ClusterDirectory> editor) {
+        return publishFiles(nextDay, (clusterFiles, revision) -> {
             requireNoLocalEdits(clusterFiles);
             return store.editFiles(clusterFiles, revision, editor);
         });
     }
 
-    /** Publishes the local directory's files, which must be edits of the cluster's current revision. */
-    Publication publishLocalFiles(UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
-        ConfigFiles localFiles = startVersion.files();
-        ClusterDay localDay = startVersion.config().day();
-        return publishFiles((clusterFiles, revision) -> {
-            if (clusterFiles.revision() > localFiles.revision()) {
+    /** Publishes {@code edited}, which must be an edit of the cluster's current revision. */
+    Publication publishLocalFiles(ConfigVersion edited, UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+        ConfigFiles localFiles = edited.files();
+        return publishFiles(NO_NEXT_DAY, (clusterFiles, revision) -> {
+            List<Path> replacedEdits = store.takeReplacedEdits();
+            if (!replacedEdits.isEmpty()
+                    || (clusterFiles.revision() > localFiles.revision()
+                            && !localFiles.listDifferences(clusterFiles).isEmpty())) {
                 throw new InputException(
-                        version.directory().path(),
-                        "was outdated and has been updated; repeat your edits, which are in config.previous");
+                        path,
+                        "was outdated and has been updated; repeat your edits, which are in "
+                                + (replacedEdits.isEmpty() ? "config.previous" : replacedEdits));
             }
             return store.editFiles(clusterFiles, revision, addChecks.apply(draft -> {
-                if (!draft.readDay().equals(localDay)) {
+                if (!draft.readDay().equals(edited.config().day())) {
                     throw new IllegalArgumentException(
                             "only 'wex admin next-day' can change trading_day or day_counter, and cluster_id never changes");
                 }
@@ -86,100 +120,113 @@ final class ConfigClient {
         });
     }
 
+    /** Publishes any files that replicas have accepted and no node has got, so that they cannot appear later. */
+    void finishInterruptedChange() {
+        getVersion();
+        if (!readFromQuorum(ConfigOperations.READ_ACCEPTED, new Empty()).replies().values().stream()
+                .allMatch(AcceptedFiles::stored)) {
+            publishFiles(NO_NEXT_DAY, (clusterFiles, revision) -> clusterFiles);
+        }
+    }
+
     /** Fails as {@link #publishChange} would on a local file that has been edited and not published. */
     void requireNoLocalEdits() {
-        requireNoLocalEdits(installNewestFiles(
-                client.callNodesUntil(getReplicas(), ConfigOperations.READ, NO_REVISION, this::hasReadQuorum)));
+        requireNoLocalEdits(getVersion().files());
     }
 
     private void requireNoLocalEdits(ConfigFiles clusterFiles) {
-        List<String> editedNames = version.files().listDifferences(clusterFiles);
-        if (version.getRevision() == clusterFiles.revision() && !editedNames.isEmpty()) {
+        List<Path> editedFiles = store.listEditedFiles(clusterFiles);
+        if (!editedFiles.isEmpty()) {
             throw new InputException(
-                    version.directory().path().resolve(editedNames.get(0)),
-                    "differs from what the nodes use; undo the edit, or run 'wex admin publish-config'");
+                    editedFiles.get(0),
+                    "differs from what the nodes use, which is in config.published; undo the edit, or run 'wex admin publish-config'");
         }
     }
 
-    private Publication publishFiles(BiFunction<ConfigFiles, Long, ConfigFiles> change) {
+    private Publication publishFiles(int nextDay, BiFunction<ConfigFiles, Long, ConfigFiles> change) {
         long revision = Math.max(getVersion().getRevision() + 1, System.currentTimeMillis());
-        NodeReplies<Vote> reservations = reserveRevision(revision);
-        if (getVoters(reservations).size() < reservations.replies().size()) {
-            revision = reservations.replies().values().stream()
-                            .mapToLong(Vote::highestRevision)
-                            .max()
-                            .orElseThrow()
-                    + 1;
-            reservations = reserveRevision(revision);
+        ConfigBallot ballot = new ConfigBallot(client, version.config(), getReplicas(), revision);
+        for (int attemptCount = 1; ; attemptCount++) {
+            Optional<Publication> publication = tryPublish(ballot, nextDay, change);
+            if (publication.isPresent()) {
+                return publication.get();
+            }
+            if (attemptCount == MAX_ATTEMPT_COUNT) {
+                throw new OperationException("the change is incomplete, because another change ran at the same time in "
+                        + MAX_ATTEMPT_COUNT + " attempts; repeat the command");
+            }
+            LockSupport.parkNanos(
+                    ThreadLocalRandom.current().nextLong(Math.min(MAX_BACKOFF_NS, MIN_BACKOFF_NS << attemptCount)));
+            ballot = ballot.startNextBallot(version.config());
         }
-        NodeReplies<ConfigFiles> reads = client.callNodes(getVoters(reservations), ConfigOperations.READ, NO_REVISION);
-        // A minority may lack a complete change, which the new revision would then undo.
-        if (!hasReadQuorum(reads.replies())) {
-            throw new OperationException(
-                    "nothing has changed, because no two replicas of a partition reserved a revision; repeat the command. "
-                            + reservations.describeFailures());
-        }
-        ConfigFiles newFiles = change.apply(installNewestFiles(reads), revision);
-
-        NodeReplies<Vote> stores = client.callNodes(version.config().nodes(), ConfigOperations.STORE, newFiles);
-        List<Integer> missedPartitions = findPartitionsWithoutQuorum(
-                getVoters(stores).stream().filter(reads.replies()::containsKey).collect(toSet()));
-        version = store.installFiles(newFiles);
-        return new Publication(missedPartitions, stores);
     }
 
-    private NodeReplies<Vote> reserveRevision(long revision) {
-        return client.callNodes(getReplicas(), ConfigOperations.RESERVE, new Revision(revision));
+    /** Returns nothing if {@code ballot} has lost, or was needed to finish an earlier change. */
+    private Optional<Publication> tryPublish(
+            ConfigBallot ballot, int nextDay, BiFunction<ConfigFiles, Long, ConfigFiles> change) {
+        AcceptedFiles latest = ballot.findLatestFiles().orElse(null);
+        if (latest == null) {
+            return Optional.empty();
+        }
+        ClusterDay latestDay = parseDay(latest.files());
+        boolean isAnotherDay = !latestDay.equals(version.config().day());
+        if (isAnotherDay && !latestDay.equals(version.config().day().createNextDay(nextDay))) {
+            throw latest.stored()
+                    ? createWrongDayError(latestDay)
+                    : new IllegalStateException("nothing has changed, because 'wex admin next-day "
+                            + latestDay.tradingDay() + "' has not finished; repeat that command first");
+        }
+        if (latest.stored()) {
+            installFiles(latest.files());
+            if (isAnotherDay) {
+                return Optional.of(new Publication(latest.files(), List.of(), new NodeReplies<>(Map.of(), Map.of())));
+            }
+        }
+        if (nextDay != NO_NEXT_DAY) {
+            ballot.requireAllPartitions();
+        }
+        Optional<Publication> publication = ballot.tryPublish(
+                latest.stored() ? change.apply(latest.files(), ballot.getRevision()) : latest.files());
+        publication
+                .filter(result -> getReplicas().stream().anyMatch(result.nodes().replies()::containsKey))
+                .ifPresent(result -> installFiles(result.files()));
+        return publication.filter(result -> latest.stored() || isAnotherDay);
     }
 
-    /** Returns the newest of the files. Hosts' files can differ in one revision after an edit; ours then come first. */
-    private ConfigFiles installNewestFiles(NodeReplies<ConfigFiles> reads) {
-        ConfigFiles newestFiles = reads.replies().values().stream()
-                .max(comparingLong(ConfigFiles::revision).thenComparing(version.files()::equals))
-                .orElseThrow(() -> new OperationException("no replica answered; " + reads.describeFailures()));
-        boolean isNewer = newestFiles.revision() > version.getRevision();
-        requireAcceptedDay(
-                isNewer ? store.readDay(newestFiles) : version.config().day());
-        if (isNewer) {
-            version = store.installFiles(newestFiles);
+    private void installFiles(ConfigFiles files) {
+        if (files.toOrdinal().follows(version.files().toOrdinal())) {
+            version = store.installFiles(files);
+            client.adoptOwnSecret(version.operators());
         }
-        return newestFiles;
     }
 
     private void requireAcceptedDay(ClusterDay day) {
         if (!acceptsDay.test(day)) {
-            throw new IllegalStateException(
-                    "nothing has changed, because the command is for another trading day than the cluster's, "
-                            + day.tradingDay() + ". It is for --day, or else for the day of "
-                            + version.directory().path()
-                            + ", " + version.config().tradingDay() + ", which 'wex admin status' updates");
+            throw createWrongDayError(day);
         }
+    }
+
+    private IllegalStateException createWrongDayError(ClusterDay clusterDay) {
+        return new IllegalStateException(
+                "nothing has changed, because the command is for another trading day than the cluster's, "
+                        + clusterDay.tradingDay() + ". It is for --day, or else for the day of " + path
+                        + ", " + version.config().tradingDay() + ", which 'wex admin status' updates");
+    }
+
+    private ClusterDay parseDay(ConfigFiles files) {
+        return files.parseClusterFile(path).day();
     }
 
     private List<NodeConfig> getReplicas() {
         return version.config().getNodes(NodeKind.REPLICA);
     }
 
-    private boolean hasReadQuorum(Map<NodeConfig, ConfigFiles> replies) {
-        return findPartitionsWithoutQuorum(replies.keySet()).size()
-                < version.config().getPartitionCount();
-    }
-
-    private List<Integer> findPartitionsWithoutQuorum(Set<NodeConfig> nodes) {
-        ClusterConfig config = version.config();
-        return IntStream.range(0, config.getPartitionCount())
-                .filter(partition -> config.getReplicas(partition).stream()
-                                .filter(nodes::contains)
-                                .count()
-                        < ConfigOperations.QUORUM)
-                .boxed()
-                .toList();
-    }
-
-    private static List<NodeConfig> getVoters(NodeReplies<Vote> votes) {
-        return votes.replies().entrySet().stream()
-                .filter(vote -> vote.getValue().granted())
-                .map(Map.Entry::getKey)
-                .toList();
+    private <Q extends Record, R extends Record> NodeReplies<R> readFromQuorum(Operation<Q, R> operation, Q request) {
+        return client.callNodesUntil(
+                getReplicas(),
+                operation,
+                request,
+                replies ->
+                        !ConfigBallot.findPartitionsWithQuorum(replies.keySet()).isEmpty());
     }
 }

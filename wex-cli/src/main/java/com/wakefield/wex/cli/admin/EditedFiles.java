@@ -16,25 +16,41 @@ public final class EditedFiles {
 
     /**
      * Does what {@code wex admin publish-config} does, if the files of the running cluster in {@code directory} differ
-     * from its matchers. The audit trail attributes that to the nodes, since no operator is known.
+     * from the published ones or from its matchers. The audit trail attributes that to the nodes, since no operator is
+     * known.
+     *
+     * @param hadPublishedCopy false if the nodes started on the editable files, whose edits are then unknown
      */
-    public static void publishDifferences(Path directory, Duration timeout, Consumer<String> progress) {
-        ConfigVersion version = new ConfigStore(directory).loadVersion();
+    public static void publishDifferences(
+            Path directory, boolean hadPublishedCopy, Duration timeout, Consumer<String> progress) {
+        ConfigStore store = new ConfigStore(directory);
+        ConfigVersion version = store.loadVersion();
         version.config().findCaseConflict().ifPresent(conflict -> progress.accept("warning: " + conflict));
         Credentials credentials = ConfigService.createNodeCredentials(version.directory());
-        try (AdminClient client = new AdminClient(version, credentials, timeout)) {
+        try (AdminClient client = new AdminClient(store.loadPublishedVersion(), credentials, timeout)) {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
-            Optional<String> differences = matchers.describeDifferences(client.getConfig());
-            if (differences.isPresent()) {
-                Publication publication = client.publishLocalFiles(matchers::addChecks);
-                new Primaries(client)
-                        .executeCommands("publish-config", client.getConfig().revision(), List.of());
+            Optional<String> differences = matchers.describeDifferences(version.config());
+            List<String> editedNames = client.getVersion().files().listDifferences(version.files());
+            if (differences.isPresent() || !editedNames.isEmpty()) {
+                store.takeReplacedEdits()
+                        .forEach(file ->
+                                progress.accept("warning: another change has replaced the earlier edits in " + file));
+                Publication publication = client.publishLocalFiles(version, matchers::addChecks);
+                if (!matchers.hasDayEnded()) {
+                    new Primaries(client).journalChange("publish-config", publication, List.of());
+                }
                 publication.requireComplete();
-                progress.accept("applied the edited files, which differed from the journals:" + differences.get());
+                progress.accept("applied the edited files"
+                        + differences
+                                .map(text -> ", which differed from the journals:" + text)
+                                .orElse(": " + String.join(", ", editedNames)));
+            } else if (!hadPublishedCopy) {
+                // With a new revision, any edit reaches the other copies of the directory.
+                client.publishConfig(draft -> {}).requireComplete();
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalStateException(
-                    "the nodes are running on the journaled reference data, because " + e.getMessage()
+                    "the nodes are running on the published files, because " + e.getMessage()
                             + "\nCorrect the files or close the market, and run 'wex admin publish-config'",
                     e);
         }

@@ -17,8 +17,15 @@ final class MarketCommands {
     static final class Open extends AdminSubcommand {
         @Override
         protected void runCommand(AdminClient client) {
-            MatcherStatuses.readAvailable(client).requireNoDifferences(client.getConfig());
-            journalCommands(client, List.of(MarketCommand.forMarket(Action.OPEN)));
+            client.finishInterruptedChange();
+            MatcherStatuses matchers = MatcherStatuses.readUntilTimeout(client);
+            matchers.requireNoDifferences(client.getConfig());
+            matchers.requireNoDifferences(client.getStore().loadVersion().config());
+            // A partition that has not been compared stays closed.
+            journalCommands(
+                    new Primaries(client, matchers::includesPartition), List.of(MarketCommand.forMarket(Action.OPEN)));
+            matchers.requireAllPartitions();
+            printProgress("every partition has journaled: open");
         }
     }
 

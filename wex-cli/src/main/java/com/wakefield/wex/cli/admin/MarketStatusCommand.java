@@ -32,8 +32,9 @@ final class MarketStatusCommand extends AdminSubcommand {
                         String.join(",", status.listHaltedSymbols()),
                         String.join(",", status.listBlockedMembers(client.getConfig()))));
         table.print(getOutput());
-        new MatcherStatuses(statuses)
-                .describeDifferences(client.getConfig())
+        MatcherStatuses matchers = new MatcherStatuses(statuses);
+        matchers.describeDifferences(client.getStore().loadVersion().config())
+                .or(() -> matchers.describeDifferences(client.getConfig()))
                 .ifPresent(differences ->
                         printProgress("warning: the matchers differ from the files, until 'wex admin publish-config':"
                                 + differences));

@@ -1,12 +1,16 @@
 package com.wakefield.wex.cli.admin;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.RemovedSessionsFile;
+import com.wakefield.wex.config.RenamedSymbolsFile;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
@@ -14,6 +18,7 @@ import com.wakefield.wex.partition.ReferenceData;
 import com.wakefield.wex.partition.ReferenceData.Difference;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,16 +44,63 @@ final class MatcherStatuses {
 
     /** Asks every partition, and throws an {@link OperationException} if one does not answer. */
     static MatcherStatuses readAll(AdminClient client) {
-        NodeReplies<PartitionStatus> statuses =
-                new Primaries(client).callPrimaries(MarketOperations.READ_STATUS, new Empty());
-        Primaries.requireAll(statuses);
-        return new MatcherStatuses(statuses);
+        MatcherStatuses matchers = readUntilTimeout(client);
+        matchers.requireAllPartitions();
+        return matchers;
+    }
+
+    /** Asks every partition, and leaves out those that have no primary for the whole timeout. */
+    static MatcherStatuses readUntilTimeout(AdminClient client) {
+        return requireSameDay(client, new Primaries(client).callPrimaries(MarketOperations.READ_STATUS, new Empty()));
     }
 
     /** Asks the partitions that have a primary. */
     static MatcherStatuses readAvailable(AdminClient client) {
-        return new MatcherStatuses(
-                new Primaries(client).callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty()));
+        return requireSameDay(
+                client, new Primaries(client).callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty()));
+    }
+
+    private static MatcherStatuses requireSameDay(AdminClient client, NodeReplies<PartitionStatus> statuses) {
+        int commandDay = client.getConfig().tradingDay();
+        statuses.replies().forEach((primary, status) -> {
+            if (status.tradingDay() != commandDay) {
+                throw new IllegalStateException("partition " + primary.partition() + " is on trading day "
+                        + status.tradingDay() + ", but the command is for " + commandDay
+                        + "; 'wex admin next-day' ran at the same time");
+            }
+        });
+        return new MatcherStatuses(statuses);
+    }
+
+    /** Returns the statuses by primary. */
+    Map<NodeConfig, PartitionStatus> getStatuses() {
+        return statuses.replies();
+    }
+
+    void requireAllPartitions() {
+        Primaries.requireAll(statuses);
+    }
+
+    boolean includesPartition(int partition) {
+        return statuses.replies().keySet().stream().anyMatch(primary -> primary.partition() == partition);
+    }
+
+    /** Returns whether a journal has the end of the day, so that only the next day can adopt the files. */
+    boolean hasDayEnded() {
+        return statuses.replies().values().stream().anyMatch(PartitionStatus::ended);
+    }
+
+    /** Returns a symbol whose book is in another partition than its listing in {@code config}. */
+    Optional<String> findMovedSymbol(ClusterConfig config) {
+        Map<String, Integer> partitionsBySymbol =
+                config.listings().stream().collect(toMap(Listing::symbol, Listing::partition));
+        return statuses.replies().entrySet().stream()
+                .flatMap(reply -> reply.getValue().symbols().stream()
+                        .map(status -> Symbols.decode(status.symbol()))
+                        .filter(symbol -> partitionsBySymbol.getOrDefault(
+                                        symbol, reply.getKey().partition())
+                                != reply.getKey().partition()))
+                .findFirst();
     }
 
     Optional<JournaledSymbol> findSymbol(String symbol) {
@@ -66,7 +118,21 @@ final class MatcherStatuses {
     }
 
     void requireNoDifferences(ClusterConfig config) {
-        describeDifferences(config).ifPresent(differences -> {
+        requireNone(describeDifferences(config));
+    }
+
+    /** Like {@link #requireNoDifferences}, but accepts those that nothing except the next day can end. */
+    void requireNoResolvableDifferences(ClusterConfig config) {
+        if (!hasDayEnded() && findMovedSymbol(config).isEmpty()) {
+            requireNone(joinDescriptions(
+                    config,
+                    (difference, status) -> difference.isApplicable(MarketStatus.CLOSED),
+                    Difference::description));
+        }
+    }
+
+    private static void requireNone(Optional<String> description) {
+        description.ifPresent(differences -> {
             throw new IllegalStateException("nothing has changed, because the matchers differ from the files:"
                     + differences + "\nRun 'wex admin publish-config', or undo the edits");
         });
@@ -100,6 +166,11 @@ final class MatcherStatuses {
             }
             if (!oldConfig.listings().equals(newConfig.listings())) {
                 Primaries.requireAll(statuses);
+                List<RenamedSymbolsFile.Rename> renames = new ArrayList<>(newConfig.renamedSymbols());
+                List<String> symbols = newConfig.listSymbols();
+                if (renames.removeIf(rename -> !symbols.contains(rename.newSymbol()))) {
+                    RenamedSymbolsFile.write(draft.path(), renames);
+                }
             }
             requireApplicable(newConfig);
         };

@@ -52,10 +52,17 @@ final class MemberCommands {
             };
             if (listOwnAccounts(config.accounts()).isEmpty()
                     && config.removedSessions().containsValue(member)) {
-                changeConfig(client, editor, new MarketCommand(Action.UNBLOCK, member));
-            } else {
-                changeConfig(client, editor);
+                // Once the accounts are published, a repeat could not tell the removal's kill switch from an
+                // operator's.
+                client.requireNoLocalEdits();
+                client.getStore().editFiles(client.getVersion().files(), 0, editor);
+                new Primaries(client)
+                        .executeCommands(
+                                "kill-switch " + member + " --release",
+                                0,
+                                List.of(new MarketCommand(Action.UNBLOCK, member)));
             }
+            changeConfig(client, editor);
             TextTable table = new TextTable("SESSION", "PROTOCOL", "USERNAME");
             for (Account account : listOwnAccounts(client.getConfig().accounts())) {
                 table.addRow(

@@ -1,16 +1,17 @@
 package com.wakefield.wex.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toSet;
 
-import com.wakefield.wex.admin.ConfigOperations;
 import com.wakefield.wex.cli.maintenance.TopologyCommand;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.EndedDaysFile;
+import com.wakefield.wex.config.EndedDaysFile.EndedDay;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.RenamedSymbolsFile;
 import com.wakefield.wex.config.StartOfDayFile;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.config.TextFiles;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,26 +85,29 @@ final class NextDayCommand extends TopologyCommand {
         List<NodeConfig> readyNodes = findReadyNodes(client, config.nodes());
         if (tradingDay != config.tradingDay()) {
             publishDay(client);
-        } else if (!Set.copyOf(planNodes(config)).equals(Set.copyOf(config.nodes()))) {
+        } else {
+            client.finishInterruptedChange();
+        }
+        config = client.getConfig();
+        if (!Set.copyOf(planNodes(config)).equals(Set.copyOf(config.nodes()))) {
             throw new IllegalArgumentException(
                     "trading day " + config.tradingDay() + " has already started, with " + config.getPartitionCount()
                             + " partitions and " + config.getFixShardCount() + " FIX shards; DAY must be later");
         }
-        List<NodeConfig> addedNodes = tradingDay == config.tradingDay()
-                ? findNodesOfStoppedSets(client)
-                : client.getConfig().nodes().stream()
-                        .filter(node -> !config.nodes().contains(node))
-                        .toList();
-        waitForNodes(client, readyNodes, addedNodes);
+        waitForNodes(client, readyNodes, findAddedNodes(client));
         journalCommands(client, List.of());
     }
 
-    /** Checks the date and exports the trades. Returns the latest day that had orders. */
-    private int exportDay(AdminClient client, Map<NodeConfig, PartitionStatus> statuses) throws IOException {
-        TradeExport export = new TradeExport(client, statuses);
-        int lastTradedDay = TradedDays.findLastTradedDay(client, statuses);
+    /** Returns the latest day that had orders. */
+    private int requireValidDate(AdminClient client, TradedDays.Activity activity) {
+        int lastTradedDay = TradedDays.findLastTradedDay(client, activity);
         new NextDateRules(client.getConfig().tradingDay(), lastTradedDay).requireValid(tradingDay, confirmed);
-        export.writeFile(this::printProgress);
+        if (client.getVersion().endedDays().stream()
+                .anyMatch(day -> day.tradingDay() == tradingDay && day.hadReports())) {
+            throw new IllegalArgumentException(
+                    "DAY " + tradingDay + " cannot begin again, because members got reports on it,"
+                            + " and would resume from their positions in those; choose another date");
+        }
         return lastTradedDay;
     }
 
@@ -110,28 +115,43 @@ final class NextDayCommand extends TopologyCommand {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
         client.requireNoLocalEdits();
-        MatcherStatuses.readAll(client).requireNoDifferences(client.getConfig());
+        MatcherStatuses.readAll(client).requireNoResolvableDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
-        exportDay(client, primaries.waitForSettledStatuses());
+        requireValidDate(client, TradedDays.findActivity(client, primaries.waitForClosedStatuses()));
+        TradeExport.exportTrades(client, this::printProgress);
         Primaries.requireAll(primaries.callPrimaries(
                 MarketOperations.EXECUTE,
                 new MarketOperations.Command(
                         ReservedCommandIds.END_OF_DAY, client.getConfig().tradingDay(), "end of day", 0, List.of())));
         // Until now, another operator could have opened the market again.
-        Map<NodeConfig, PartitionStatus> statuses = primaries.waitForSettledStatuses();
-        int lastTradedDay = exportDay(client, statuses);
+        TradeExport.exportTrades(client, this::printProgress);
         Path dayDirectory =
                 client.getDirectory().getPastDayDirectory(client.getConfig().tradingDay());
         StringWriter auditTrail = new StringWriter();
         AuditCommand.printAuditTrail(client, new PrintWriter(auditTrail));
+        // This also confirms that the audit trail is not that of a day which another command has begun meanwhile.
+        Map<NodeConfig, PartitionStatus> statuses = primaries.waitForClosedStatuses();
+        TradedDays.Activity activity = TradedDays.findActivity(client, statuses);
+        int lastTradedDay = requireValidDate(client, activity);
         TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
 
-        Publication publication = client.publishConfig(draft -> {
+        Publication publication = client.publishNextDay(tradingDay, draft -> {
             ClusterConfig config = draft.loadConfig();
             NextDayPlan plan = new NextDayPlan(config, statuses.values());
             SymbolsFile.write(
                     draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config)));
             StartOfDayFile.write(draft.path().resolve(StartOfDayFile.NAME), plan.listStartOfDayCommands());
+            if (!config.renamedSymbols().isEmpty()) {
+                RenamedSymbolsFile.write(draft.path(), List.of());
+            }
+            List<EndedDay> endedDays = new ArrayList<>(client.getVersion().endedDays());
+            endedDays.removeIf(day -> day.tradingDay() <= lastTradedDay);
+            endedDays.add(new EndedDay(
+                    config.tradingDay(),
+                    activity != TradedDays.Activity.NONE,
+                    config.getPartitionCount(),
+                    config.getFixShardCount()));
+            EndedDaysFile.write(draft.path(), endedDays);
             draft.clusterFile()
                     .withDay(config.day().createNextDay(tradingDay))
                     .withLastTradedDay(lastTradedDay)
@@ -155,20 +175,20 @@ final class NextDayCommand extends TopologyCommand {
                         .toList());
     }
 
-    /** Returns the nodes of the replica sets that an interrupted command may have added without starting them. */
-    private static List<NodeConfig> findNodesOfStoppedSets(AdminClient client) {
+    /** Returns the nodes of the partitions and shards that the current day has added, unless they are ready. */
+    private static List<NodeConfig> findAddedNodes(AdminClient client) {
         ClusterConfig config = client.getConfig();
-        Set<String> runningSetNames = client
-                .callNodes(config.nodes(), ConfigOperations.READ, new ConfigOperations.Revision(Long.MAX_VALUE))
-                .replies()
-                .keySet()
-                .stream()
-                .map(config::getReplicaSetName)
-                .collect(toSet());
-        return config.nodes().stream()
-                .filter(node -> !config.getReplicaSetName(node).isEmpty()
-                        && !runningSetNames.contains(config.getReplicaSetName(node)))
-                .toList();
+        List<EndedDay> endedDays = client.getVersion().endedDays();
+        if (endedDays.isEmpty()) {
+            return List.of();
+        }
+        EndedDay previousDay = endedDays.get(endedDays.size() - 1);
+        List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+        nodes.removeIf(node -> node.kind() == NodeKind.FIX_GATEWAY
+                ? config.getFixShard(node) < previousDay.fixShardCount()
+                : node.partition() < previousDay.partitionCount());
+        nodes.removeAll(findReadyNodes(client, nodes));
+        return nodes;
     }
 
     private List<NodeConfig> planNodes(ClusterConfig config) {

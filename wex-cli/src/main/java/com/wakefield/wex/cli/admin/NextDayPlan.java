@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.config.ClusterConfig;
@@ -8,6 +9,7 @@ import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.RenamedSymbolsFile;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.Symbols;
@@ -19,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the next day's reference data from the partitions' state at the close. */
@@ -30,9 +33,13 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
 
     /** Returns the listings with their measured share of the load, and their last price as the reference price. */
     List<Listing> rebalanceListings(int partitionCount) {
+        // Earlier releases could list a symbol in two partitions.
         Map<Long, SymbolStatus> statusesBySymbol = statuses.stream()
                 .flatMap(status -> status.symbols().stream())
-                .collect(toMap(SymbolStatus::symbol, status -> status));
+                .collect(toMap(
+                        SymbolStatus::symbol,
+                        status -> status,
+                        BinaryOperator.maxBy(comparingLong(SymbolStatus::eventCount))));
         double oldTotalWeight =
                 config.listings().stream().mapToDouble(Listing::weight).sum();
         double priorEventCount =
@@ -71,6 +78,17 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
             status.listHaltedSymbols().forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
+        for (RenamedSymbolsFile.Rename rename : config.renamedSymbols()) {
+            if (rename.halted() && !isListedInJournal(rename.newSymbol())) {
+                commands.add(new MarketCommand(Action.HALT, rename.newSymbol()));
+            }
+        }
         return List.copyOf(commands);
+    }
+
+    private boolean isListedInJournal(String symbol) {
+        return statuses.stream()
+                .flatMap(status -> status.symbols().stream())
+                .anyMatch(status -> status.symbol() == Symbols.encode(symbol) && !status.delisted());
     }
 }

@@ -34,7 +34,7 @@ public final class OperatorOption {
      * is, or if they are on another day than {@code directory}.
      */
     public void recordCommand(Path directory, String text, Duration timeout) {
-        ConfigVersion version = new ConfigStore(directory).loadVersion();
+        ConfigVersion version = new ConfigStore(directory).loadPublishedVersion();
         try (AdminClient client = new AdminClient(version, selectOperator(version), timeout)) {
             client.useLocalFiles();
             new Primaries(client).recordInAvailablePartitions(text);
@@ -60,9 +60,10 @@ public final class OperatorOption {
 
     /** Returns the operator that this option selects in the cluster directory of {@code version}. */
     Credentials selectOperator(ConfigVersion version) {
-        List<Credentials> candidates = version.operators().stream()
-                .filter(operator -> name == null || operator.username().equals(name))
-                .toList();
+        List<Credentials> candidates = new ConfigStore(version.directory().path())
+                .readOperators(version).stream()
+                        .filter(operator -> name == null || operator.username().equals(name))
+                        .toList();
         if (candidates.size() != 1) {
             throw new InputException(
                     version.directory().path().resolve(OperatorsFile.NAME),

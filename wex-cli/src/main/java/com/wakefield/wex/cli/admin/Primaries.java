@@ -3,12 +3,12 @@ package com.wakefield.wex.cli.admin;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
@@ -31,9 +32,31 @@ final class Primaries {
     private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(1);
 
     private final AdminClient client;
+    private final IntPredicate includesPartition;
 
     Primaries(AdminClient client) {
+        this(client, partition -> true);
+    }
+
+    /** Sends only to the partitions that {@code includesPartition} accepts. */
+    Primaries(AdminClient client, IntPredicate includesPartition) {
         this.client = client;
+        this.includesPartition = includesPartition;
+    }
+
+    /** Journals the reference data of {@code publication} with {@code commands}, and requires both to be complete. */
+    void journalChange(String text, Publication publication, List<MarketCommand> commands) {
+        // The files that a host first starts on are not validated, and a primary sees only its own books.
+        Optional<String> movedSymbol = client.getConfig().getPartitionCount() == 1
+                ? Optional.empty()
+                : MatcherStatuses.readAvailable(client).findMovedSymbol(client.getConfig());
+        executeCommands(text, movedSymbol.isEmpty() ? publication.files().revision() : 0, commands);
+        publication.requireComplete();
+        if (movedSymbol.isPresent()) {
+            throw new IllegalStateException(
+                    "the matchers keep their listings and limits until 'wex admin next-day', because the published "
+                            + SymbolsFile.NAME + " has " + movedSymbol.get() + " in another partition than its book");
+        }
     }
 
     /** Journals one {@link MarketOperations.Command} in every partition. */
@@ -67,18 +90,23 @@ final class Primaries {
         return new MarketOperations.Command(
                 new SecureRandom().nextLong(Integer.MAX_VALUE, Long.MAX_VALUE),
                 client.getConfig().tradingDay(),
-                text.substring(0, Math.min(text.length(), MarketOperations.MAX_TEXT_LENGTH)),
+                text,
                 configRevision,
                 commands);
     }
 
-    /** Returns each partition's status by its primary, once any close has expired all orders. */
-    Map<NodeConfig, PartitionStatus> waitForSettledStatuses() {
+    /** Returns each partition's status by its primary, once the close has expired all orders. Fails if one is open. */
+    Map<NodeConfig, PartitionStatus> waitForClosedStatuses() {
         while (true) {
             Map<NodeConfig, PartitionStatus> statuses =
-                    requireAll(callPrimaries(MarketOperations.READ_STATUS, new Empty()));
-            if (statuses.values().stream()
-                    .noneMatch(status -> status.marketStatus() == MarketStatus.CLOSED && status.canceling())) {
+                    MatcherStatuses.readAll(client).getStatuses();
+            statuses.forEach((primary, status) -> {
+                if (status.marketStatus() != MarketStatus.CLOSED) {
+                    throw new IllegalStateException(
+                            "partition " + primary.partition() + " is not closed; run 'wex admin close'");
+                }
+            });
+            if (statuses.values().stream().noneMatch(PartitionStatus::canceling)) {
                 return statuses;
             }
             pauseBeforeRetry();
@@ -98,11 +126,12 @@ final class Primaries {
     private <Q extends Record, R extends Record> NodeReplies<R> callPrimaries(
             Operation<Q, R> operation, Q request, Duration partialResultTimeout) {
         long startNs = System.nanoTime();
-        int partitionCount = client.getConfig().getPartitionCount();
+        List<NodeConfig> candidates = new ArrayList<>(client.getConfig().getNodes(NodeKind.REPLICA));
+        candidates.removeIf(replica -> !includesPartition.test(replica.partition()));
+        int partitionCount = listPartitions(Set.copyOf(candidates)).size();
         IntPredicate isSufficient = replyCount -> replyCount >= partitionCount
                 || (replyCount > 0 && System.nanoTime() - startNs > partialResultTimeout.toNanos());
         Map<NodeConfig, R> replyPerPartition = new TreeMap<>(comparingInt(NodeConfig::partition));
-        List<NodeConfig> candidates = new ArrayList<>(client.getConfig().getNodes(NodeKind.REPLICA));
         while (true) {
 
             NodeReplies<R> attempt = client.callNodesUntil(

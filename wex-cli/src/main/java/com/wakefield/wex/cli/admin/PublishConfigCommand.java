@@ -1,6 +1,12 @@
 package com.wakefield.wex.cli.admin;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ConfigVersion;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 
 /** {@code wex admin publish-config}. */
@@ -13,8 +19,15 @@ import picocli.CommandLine.Command;
 final class PublishConfigCommand extends AdminSubcommand {
     @Override
     protected void runCommand(AdminClient client) {
-        MatcherStatuses matchers = MatcherStatuses.readAvailable(client);
-        finishChange(client, client.publishLocalFiles(matchers::addChecks), List.of());
+        ConfigVersion edited = client.getStore().loadVersion();
+        ClusterConfig config = client.getConfig();
+        Set<Integer> editedSessions =
+                edited.config().accounts().stream().map(Account::session).collect(toSet());
+        boolean needsAllPartitions = !edited.config().listings().equals(config.listings())
+                || !config.accounts().stream().map(Account::session).allMatch(editedSessions::contains);
+        MatcherStatuses matchers =
+                needsAllPartitions ? MatcherStatuses.readAll(client) : MatcherStatuses.readAvailable(client);
+        finishChange(client, client.publishLocalFiles(edited, matchers::addChecks), List.of());
         matchers.describeDifferences(client.getConfig())
                 .ifPresent(differences -> printProgress("these differences have ended:" + differences));
     }

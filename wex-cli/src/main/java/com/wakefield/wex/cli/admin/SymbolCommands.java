@@ -7,14 +7,16 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
+import com.wakefield.wex.config.RenamedSymbolsFile;
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.Prices;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -149,24 +151,25 @@ final class SymbolCommands {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
             matchers.requireClosedMarket("renaming a symbol");
             SymbolStatus status = requireJournaled(matchers, symbol);
-            Consumer<ClusterDirectory> editor =
-                    matchers.addChecks(draft -> editListings(draft, config -> renameListing(config, matchers, status)));
-            // A repeat never ends a halt that the new symbol has got since.
-            if (status.halted() || !status.delisted()) {
-                changeConfig(
-                        client, editor, new MarketCommand(status.halted() ? Action.HALT : Action.RESUME, newSymbol));
-            } else {
-                changeConfig(client, editor);
+            changeConfig(client, matchers.addChecks(draft -> renameSymbol(draft, matchers, status)));
+        }
+
+        private void renameSymbol(ClusterDirectory draft, MatcherStatuses matchers, SymbolStatus status) {
+            ClusterConfig config = draft.loadConfig();
+            List<Rename> renames = new ArrayList<>(config.renamedSymbols());
+            if (findListing(config, newSymbol).isEmpty()) {
+                editListings(draft, unused -> renameListing(config, matchers, status));
+                renames.add(new Rename(symbol, newSymbol, status.halted()));
+                RenamedSymbolsFile.write(draft.path(), renames);
+            } else if (findListing(config, symbol).isPresent()
+                    || renames.stream()
+                            .noneMatch(rename -> rename.oldSymbol().equals(symbol)
+                                    && rename.newSymbol().equals(newSymbol))) {
+                throw new IllegalArgumentException("symbol " + newSymbol + " is already listed");
             }
         }
 
         private List<Listing> renameListing(ClusterConfig config, MatcherStatuses matchers, SymbolStatus status) {
-            if (findListing(config, newSymbol).isPresent()) {
-                if (findListing(config, symbol).isPresent()) {
-                    throw new IllegalArgumentException("symbol " + newSymbol + " is already listed");
-                }
-                return config.listings();
-            }
             return replaceListing(
                     config,
                     symbol,
@@ -198,7 +201,8 @@ final class SymbolCommands {
                                     .toList())));
             printProgress(
                     "to undo it: wex admin list-symbol " + symbol + " " + Prices.format(status.lastOrReferencePrice())
-                            + " --collar " + BigDecimal.valueOf(status.collarBasisPoints(), 2));
+                            + " --collar " + BigDecimal.valueOf(status.collarBasisPoints(), 2)
+                            + (status.halted() ? ", and wex admin halt " + symbol : ""));
         }
     }
 

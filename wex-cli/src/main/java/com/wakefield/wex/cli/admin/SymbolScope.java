@@ -22,7 +22,7 @@ final class SymbolScope {
 
     List<MarketCommand> createCommands(MarketCommand.Action action, AdminClient client) {
         for (String symbol : listUnknownSymbols(client.getConfig())) {
-            // A symbol that an edit has removed from the files trades until the edit is published.
+            // A symbol that a change has removed from the files trades until that change is journaled.
             if (MatcherStatuses.readAvailable(client)
                     .findSymbol(symbol)
                     .filter(found -> !found.status().delisted())

@@ -2,10 +2,11 @@ package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.config.AtomicFile;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.LockFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
-import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,21 +23,27 @@ final class TradeExport {
     private final Duration timeout;
     private final Map<NodeConfig, PartitionStatus> statusesByPrimary;
 
-    TradeExport(AdminClient client, Map<NodeConfig, PartitionStatus> statusesByPrimary) {
+    private TradeExport(AdminClient client, Map<NodeConfig, PartitionStatus> statusesByPrimary) {
         this.config = client.getConfig();
         this.directory = client.getDirectory().getPastDayDirectory(config.tradingDay());
         this.timeout = client.getTimeout();
         this.statusesByPrimary = statusesByPrimary;
-        statusesByPrimary.forEach((primary, status) -> {
-            if (status.marketStatus() != MarketStatus.CLOSED) {
-                throw new IllegalStateException(
-                        "partition " + primary.partition() + " is not closed; run 'wex admin close'");
-            }
-        });
     }
 
     /** Writes the file unless it has all trades already, and returns its path. It appears only once it is complete. */
-    Path writeFile(Consumer<String> progress) throws IOException {
+    static Path exportTrades(AdminClient client, Consumer<String> progress) throws IOException {
+        Path lockPath = client.getDirectory().path().resolve("export.lock");
+        try (LockFile lock = LockFile.tryAcquire(lockPath, client.getTimeout()).orElse(null)) {
+            if (lock == null) {
+                throw new IllegalStateException("another command is exporting the trades and holds " + lockPath
+                        + "; repeat this one when it has ended");
+            }
+            // With statuses from before the lock, a delayed command could replace a later export.
+            return new TradeExport(client, new Primaries(client).waitForClosedStatuses()).writeFile(progress);
+        }
+    }
+
+    private Path writeFile(Consumer<String> progress) throws IOException {
         Path file = directory.resolve("trades.csv");
         Path countFile = directory.resolve("trades.count");
         long tradeCount = statusesByPrimary.values().stream()
@@ -46,7 +53,12 @@ final class TradeExport {
             return file;
         }
         progress.accept("exporting " + tradeCount + " trades");
-        Path partsDirectory = Files.createTempDirectory(Files.createDirectories(directory), "export-");
+        // A killed export leaves its temporary files, and must not leave a count that describes another file.
+        FileSystemDisk disk = new FileSystemDisk(directory);
+        disk.listFiles().stream()
+                .filter(name -> name.matches("export-\\d+|trades\\.count|trades\\.csv.*\\.tmp"))
+                .forEach(disk::deleteTree);
+        Path partsDirectory = Files.createTempDirectory(directory, "export-");
         try (AtomicFile target = new AtomicFile(file)) {
             for (Path part : writeParts(partsDirectory)) {
                 Files.copy(part, target.getOutput());

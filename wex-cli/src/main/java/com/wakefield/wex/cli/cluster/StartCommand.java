@@ -48,6 +48,7 @@ final class StartCommand implements Callable<Integer> {
         ClusterDirectory directory = isNew
                 ? clusterOptions.createLocalCluster(directoryOption.getPath(), ClusterSettings.DEFAULTS)
                 : openDirectory();
+        boolean hadPublishedCopy = new ConfigStore(directory.path()).hasPublishedCopy();
         LocalCluster cluster = LocalCluster.createDetached(directory);
         try {
             cluster.startNodes(Duration.ofSeconds(timeoutSeconds), progress::println);
@@ -60,7 +61,8 @@ final class StartCommand implements Callable<Integer> {
         }
         // While the cluster runs, an edit may be unfinished, so only an operator publishes it.
         if (!isNew && cluster.hasStartedAllNodes()) {
-            EditedFiles.publishDifferences(directory.path(), Duration.ofSeconds(timeoutSeconds), progress::println);
+            EditedFiles.publishDifferences(
+                    directory.path(), hadPublishedCopy, Duration.ofSeconds(timeoutSeconds), progress::println);
         }
         progress.println(
                 "all " + directory.getNodes().size() + " nodes are ready" + (isNew ? "; the market is open" : ""));
@@ -70,8 +72,10 @@ final class StartCommand implements Callable<Integer> {
     }
 
     private ClusterDirectory openDirectory() {
-        ClusterDirectory directory =
-                new ConfigStore(directoryOption.getPath()).loadVersion().directory();
+        ConfigStore store = new ConfigStore(directoryOption.getPath());
+        // Reports a wrong edit before any node starts.
+        store.loadVersion();
+        ClusterDirectory directory = store.loadPublishedVersion().directory();
         long hostCount = directory.getNodes().stream()
                 .filter(node -> !node.isOnLoopback())
                 .map(NodeConfig::host)

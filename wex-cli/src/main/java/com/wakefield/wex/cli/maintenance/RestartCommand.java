@@ -76,17 +76,26 @@ public final class RestartCommand extends AdminSubcommand {
         return steps;
     }
 
-    /** A replica set trades only while two of its three nodes are ready. */
+    /**
+     * A replica set trades only while two of its three nodes are recovered. A drained one votes and counts as a copy,
+     * but cannot take over as the primary.
+     */
     private static void waitForReplicaSets(
             ClusterConfig config, NodeControl control, List<NodeConfig> nodes, Duration timeout)
             throws InterruptedException {
         for (NodeConfig node : nodes) {
             if (node.kind().isReplicated()) {
+                List<NodeConfig> peers = NodeGroup.findPeers(config, node);
+                String failure = "not ready, so a restart of " + node.name() + " would stop trading";
                 control.waitUntil(
-                        NodeGroup.findPeers(config, node),
-                        NodeState::ready,
+                        peers,
+                        state -> state.ready() || (state.drainRequested() && state.role() != Role.RECOVERING),
                         timeout,
-                        "not ready, so a restart of " + node.name() + " would stop trading");
+                        failure);
+                if (control.findNodes(peers, NodeState::ready).isEmpty()
+                        && !control.findNodes(List.of(node), NodeState::ready).isEmpty()) {
+                    throw new IllegalStateException(NodeConfig.formatNames(peers) + ": " + failure);
+                }
             }
         }
     }

@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.wakefield.wex.admin.AdminServer;
@@ -12,13 +13,16 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.CredentialsFile;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.LockFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SymbolsFile;
@@ -27,10 +31,13 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +49,16 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the admin ports of a cluster of two partitions, each node with its own copy of the cluster directory. */
 class ConfigDistributionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String GATEWAY = "gateway-0";
+    private static final int NEXT_DAY = 2027_01_11;
 
     @TempDir
     private Path root;
@@ -106,17 +117,169 @@ class ConfigDistributionTest {
     }
 
     @Test
-    void shouldFailAChangeThatAnotherHasOvertaken() throws IOException {
-        Publication publication = publishChange("operator", draft -> {
-            try (AdminClient other =
-                    new AdminClient(original, original.operators().get(0), TIMEOUT)) {
-                other.callNodes(
-                        original.config().nodes(), ConfigOperations.RESERVE, new ConfigOperations.Revision(1L << 50));
-            }
-        });
+    void shouldRepeatAChangeThatAnotherHasOvertakenWithoutApplyingItsFirstDraft() throws IOException {
+        try (AdminClient other = createClient(copyDirectory("other"))) {
+            publishChange(
+                            "operator",
+                            interleave(
+                                    () -> other.publishConfig(draft -> addListing(draft, "FIRST"))
+                                            .requireComplete(),
+                                    draft -> addListing(draft, "SECOND")))
+                    .requireComplete();
+        }
 
-        assertThatThrownBy(publication::requireComplete).hasMessageContaining("another change ran at the same time");
-        publishChange("operator-2", draft -> {}).requireComplete();
+        TestHost gateway = hostsByName.get(GATEWAY);
+        assertThat(listSymbols(gateway.takeVersion().config()))
+                .contains("FIRST")
+                .doesNotContain("SECOND");
+        assertThat(listSymbols(gateway.takeVersion().config())).contains("FIRST", "SECOND");
+    }
+
+    @Test
+    void shouldApplyNoDraftThatHasLostItsReservation() throws IOException {
+        try (AdminClient other = createClient(copyDirectory("other"))) {
+            publishChange(
+                            "operator",
+                            interleave(
+                                    () -> other.callNodes(
+                                            original.config().nodes(),
+                                            ConfigOperations.RESERVE,
+                                            new ConfigOperations.Revision(1L << 50)),
+                                    draft -> {}))
+                    .requireComplete();
+        }
+
+        assertThat(hostsByName.get(GATEWAY).takeVersion().getRevision()).isGreaterThan(1L << 50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NEXT_DAY, NEXT_DAY + 1})
+    void shouldBeginOnlyOneDayWhenTwoCommandsOverlap(int lateDate) throws IOException {
+        try (AdminClient early = createClient(copyDirectory("early"));
+                AdminClient late = new AdminClient(
+                        new ConfigStore(copyDirectory("late")).loadVersion(),
+                        original.operators().get(0),
+                        TIMEOUT,
+                        day -> true)) {
+            late.getConfig();
+            early.publishNextDay(NEXT_DAY, draft -> beginDay(draft, NEXT_DAY)).requireComplete();
+
+            Throwable failure = catchThrowable(() -> late.publishNextDay(lateDate, draft -> beginDay(draft, lateDate))
+                    .requireComplete());
+
+            assertThat(failure == null).as("failure: %s", failure).isEqualTo(lateDate == NEXT_DAY);
+        }
+        assertEveryHostBeganOnlyTheNextDay();
+    }
+
+    @Test
+    void shouldNotPutTheOldDayBack() throws IOException {
+        try (AdminClient scheduler = createClient(copyDirectory("scheduler"))) {
+            Runnable nextDay = () -> scheduler
+                    .publishNextDay(NEXT_DAY, draft -> beginDay(draft, NEXT_DAY))
+                    .requireComplete();
+
+            assertThatThrownBy(() -> publishChange("operator", interleave(nextDay, draft -> addListing(draft, "NEW"))))
+                    .hasMessageContaining("for another trading day");
+            scheduler.callNodes(
+                    original.config().nodes(),
+                    ConfigOperations.STORE,
+                    new ConfigFiles(1L << 50, original.files().textsByName()));
+        }
+        assertEveryHostBeganOnlyTheNextDay();
+    }
+
+    @Test
+    void shouldBeginTheNextDayFromAChangeThatHasOvertakenIt() throws IOException {
+        try (AdminClient scheduler = createClient(copyDirectory("scheduler"));
+                AdminClient other = createClient(copyDirectory("other"))) {
+            scheduler
+                    .publishNextDay(
+                            NEXT_DAY,
+                            interleave(
+                                    () -> other.publishConfig(draft -> addListing(draft, "NEW"))
+                                            .requireComplete(),
+                                    draft -> beginDay(draft, NEXT_DAY)))
+                    .requireComplete();
+        }
+
+        ClusterConfig config = ClusterDirectory.load(root.resolve(GATEWAY));
+        assertThat(config).isEqualTo(ClusterDirectory.load(root.resolve("scheduler")));
+        assertThat(config.tradingDay()).isEqualTo(NEXT_DAY);
+        assertThat(listSymbols(config)).contains("NEW");
+    }
+
+    @Test
+    void shouldFinishADayThatWasChosenBeforeItsCommandAndAllReplicasDied() throws IOException {
+        List<NodeConfig> replicas = original.config().getNodes(NodeKind.REPLICA);
+        try (AdminClient client = createClient(copyDirectory("scheduler"))) {
+            client.callNodes(replicas, ConfigOperations.RESERVE, new ConfigOperations.Revision(1));
+            client.callNodes(
+                    replicas,
+                    ConfigOperations.ACCEPT,
+                    client.getStore().editFiles(original.files(), 1, draft -> beginDay(draft, NEXT_DAY)));
+            replicas.forEach(replica -> stopHosts(replica.name()));
+            replicas.stream().map(replica -> startHost(replica.name())).toList().forEach(TestHost::takeVersion);
+
+            assertThatThrownBy(() -> client.publishNextDay(NEXT_DAY + 1, draft -> beginDay(draft, NEXT_DAY + 1)))
+                    .hasMessageContaining("'wex admin next-day " + NEXT_DAY + "' has not finished");
+            client.publishNextDay(NEXT_DAY, draft -> beginDay(draft, NEXT_DAY)).requireComplete();
+        }
+        assertEveryHostBeganOnlyTheNextDay();
+    }
+
+    @Test
+    void shouldNeitherApplyNorServeUnpublishedEditsAfterARestart() throws IOException {
+        Path path = root.resolve("replica-0-0");
+        addListing(ClusterDirectory.open(path), "EDITED");
+        Files.writeString(
+                path.resolve(CredentialsFile.NAME),
+                "99,member-1,native,unpublished,A2B3C4D5E6F7G8H9J2K3L4M5N6\n",
+                StandardOpenOption.APPEND);
+        stopHosts("replica-0-0");
+
+        assertThat(startHost("replica-0-0").takeVersion().config()).isEqualTo(original.config());
+        try (AdminClient client = createClient(path)) {
+            assertThatThrownBy(() -> client.publishConfig(draft -> {})).hasMessageContaining("symbols.csv: differs");
+        }
+    }
+
+    @Test
+    void shouldFailToPublishEditsThatAnotherChangeHasReplaced() throws IOException {
+        Path path = root.resolve(GATEWAY);
+        addListing(ClusterDirectory.open(path), "EDITED");
+        long revision = publishChange("other", draft -> {}).files().revision();
+        Path keptFile = path.resolve("config.history/edits-before-" + revision).resolve(SymbolsFile.NAME);
+
+        try (AdminClient client = createClient(path)) {
+            assertThatThrownBy(
+                            () -> client.publishLocalFiles(client.getStore().loadVersion(), UnaryOperator.identity()))
+                    .hasMessageContainingAll("repeat your edits", keptFile.toString());
+            Files.copy(keptFile, path.resolve(SymbolsFile.NAME), StandardCopyOption.REPLACE_EXISTING);
+            client.publishLocalFiles(client.getStore().loadVersion(), UnaryOperator.identity())
+                    .requireComplete();
+        }
+
+        assertThat(listSymbols(ClusterDirectory.load(root.resolve("replica-0-0"))))
+                .contains("EDITED");
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void shouldServeCommandsWhileASuspendedProcessHoldsTheLockOfTheDirectory() {
+        Path path = root.resolve("replica-0-0");
+        LockFile lock =
+                LockFile.tryAcquire(path.resolve("config.lock"), TIMEOUT).orElseThrow();
+        try (lock;
+                AdminClient client = createClient(path)) {
+            Publication publication = client.publishConfig(draft -> addListing(draft, "NEW"));
+
+            assertThat(publication.nodes().failures()).isEmpty();
+            assertThat(listSymbols(hostsByName.get("replica-0-0").takeVersion().config()))
+                    .contains("NEW");
+        }
+
+        assertThat(listSymbols(new ConfigStore(path).loadVersion().config())).contains("NEW");
     }
 
     @Test
@@ -149,7 +312,8 @@ class ConfigDistributionTest {
                 .write(path.resolve(ClusterFile.NAME));
 
         try (AdminClient client = createClient(path)) {
-            assertThatThrownBy(() -> client.publishLocalFiles(UnaryOperator.identity()))
+            assertThatThrownBy(() ->
+                            client.publishLocalFiles(new ConfigStore(path).loadVersion(), UnaryOperator.identity()))
                     .hasMessageContaining("only 'wex admin next-day'");
         }
     }
@@ -161,10 +325,35 @@ class ConfigDistributionTest {
 
         try (AdminClient client = createClient(path)) {
             assertThatThrownBy(() -> client.publishConfig(draft -> {})).hasMessageContaining("symbols.csv: differs");
-            client.publishLocalFiles(UnaryOperator.identity()).requireComplete();
+            client.publishLocalFiles(new ConfigStore(path).loadVersion(), UnaryOperator.identity())
+                    .requireComplete();
         }
 
         assertThat(listSymbols(ClusterDirectory.load(root.resolve(GATEWAY)))).contains("EDITED");
+    }
+
+    /** Returns an editor that first runs {@code concurrentCommand}, once. */
+    private static Consumer<ClusterDirectory> interleave(
+            Runnable concurrentCommand, Consumer<ClusterDirectory> editor) {
+        Iterator<Runnable> remaining = List.of(concurrentCommand).iterator();
+        return draft -> {
+            remaining.forEachRemaining(Runnable::run);
+            editor.accept(draft);
+        };
+    }
+
+    private static void beginDay(ClusterDirectory draft, int tradingDay) {
+        draft.clusterFile()
+                .withDay(draft.readDay().createNextDay(tradingDay))
+                .write(draft.path().resolve(ClusterFile.NAME));
+    }
+
+    private void assertEveryHostBeganOnlyTheNextDay() {
+        hostsByName
+                .values()
+                .forEach(host -> assertThat(host.versions)
+                        .extracting(version -> version.config().day())
+                        .containsExactly(original.config().day().createNextDay(NEXT_DAY)));
     }
 
     private Publication publishChange(String directoryName, Consumer<ClusterDirectory> editor) throws IOException {
@@ -175,7 +364,9 @@ class ConfigDistributionTest {
 
     private AdminClient createClient(Path path) {
         return new AdminClient(
-                new ConfigStore(path).loadVersion(), original.operators().get(0), TIMEOUT);
+                new ConfigStore(path).loadPublishedVersion(),
+                original.operators().get(0),
+                TIMEOUT);
     }
 
     private Path copyDirectory(String name) throws IOException {
@@ -218,7 +409,7 @@ class ConfigDistributionTest {
                     loop,
                     server,
                     store,
-                    store.loadVersion(),
+                    store.loadPublishedVersion(),
                     node,
                     version -> CompletableFuture.completedFuture(versions.add(version)));
             run = CompletableFuture.runAsync(() -> loop.runUntil(() -> stopped, 0), task -> new Thread(task).start());

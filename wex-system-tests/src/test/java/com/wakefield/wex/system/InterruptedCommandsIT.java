@@ -1,0 +1,218 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.protocol.ReservedCommandIds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Commands that fail halfway or are repeated. Exit status 0 must mean that the work is done. */
+class InterruptedCommandsIT extends SystemTestBase {
+    private LocalDate firstDay;
+
+    @Test
+    void shouldCarryChangesAfterTheEndOfTheDayIntoTheNextAndFinishItsResize() {
+        startCluster(1);
+        runAdmin("halt ACME");
+        runAdmin("close");
+        endDayInJournal();
+        startAdmin("list-symbol NEWCO 5 --timeout 3").expectFailure("wex: ");
+        WexProcess.waitUntil("the publication of the rename", () -> {
+            startAdmin("rename-symbol ACME BOLT --timeout 3").expectFailure("wex: ");
+            return loadClusterConfig().listSymbols().contains("BOLT");
+        });
+
+        String nextDay = "next-day " + firstDay.plusDays(1) + " --partitions 2" + allocatePorts();
+        runAdmin(nextDay);
+        killNodes(findNodes(hasField("name", "replica-1-1").or(hasField("name", "replica-1-2"))));
+        runAdmin(nextDay);
+
+        runAdmin("open");
+        startWex("order enter --dir D buy 1 BOLT 10").expectFailure("halted");
+    }
+
+    @Test
+    void shouldUnblockAReturningMemberInAPartitionThatMissedTheFirstAttempt() {
+        startCluster(2);
+        runAdmin("close");
+        runAdmin("remove-member member-3");
+        killNodes(findNodes(hasField("partition", 1)));
+        startAdmin("add-member member-3 --timeout 3").expectFailure("wex: ");
+        runWex("cluster start --dir D");
+
+        runAdmin("add-member member-3");
+
+        assertThat(runAdmin("status")).doesNotContain("member-3");
+        runAdmin("kill-switch member-3");
+        runAdmin("add-member member-3");
+        assertThat(runAdmin("status").lines().skip(1)).allMatch(row -> row.contains("member-3"));
+    }
+
+    @Test
+    void shouldCompareASlowPartitionBeforeOpeningIt() throws IOException, InterruptedException {
+        startCluster(2);
+        runAdmin("close");
+        SymbolsFile.write(
+                workingDirectory.resolve("D/symbols.csv"),
+                loadClusterConfig().listings().stream()
+                        .map(listing -> listing.partition() == 1 ? listing.withReferencePrice(2_0000) : listing)
+                        .toList());
+        List<JsonNode> slowNodes = findNodes(hasField("partition", 1));
+
+        sendSignal("STOP", slowNodes);
+        WexProcess open = startAdmin("open --timeout 300");
+        Thread.sleep(5_000);
+        sendSignal("CONT", slowNodes);
+
+        open.expectFailure("the matchers differ from the files");
+        assertThat(runAdmin("status").lines().skip(1)).allMatch(row -> row.contains("closed"));
+    }
+
+    @Test
+    void shouldApplyTheHaltOfARenamedSymbolOnceAndToNoOtherSymbol() {
+        startCluster(1);
+        runAdmin("halt ACME");
+        runAdmin("close");
+        runAdmin("rename-symbol ACME BOLT");
+        assertThat(runAdmin("status")).contains("BOLT");
+        runAdmin("resume BOLT");
+
+        runAdmin("rename-symbol ACME BOLT");
+        startAdmin("rename-symbol ACME ZETA").expectFailure("ZETA is already listed");
+        runAdmin("list-symbol ACME 10");
+
+        assertThat(runAdmin("status")).doesNotContain("ACME", "BOLT", "ZETA");
+    }
+
+    @Test
+    void shouldAuditAllOfALongCommandLine() {
+        createCluster("--sessions 1 --set reserved_orders=1000");
+        List<String> symbols = loadClusterConfig().listSymbols();
+
+        runAdmin("halt " + String.join(" ", symbols));
+
+        assertThat(runAdmin("audit").split("\\s+")).containsSubsequence(symbols.toArray(String[]::new));
+    }
+
+    @Test
+    void shouldReturnTwoDrainedReplicasToService() {
+        startCluster(1);
+        runAdmin("drain replica-0-1");
+        runAdmin("drain replica-0-2");
+
+        runAdmin("restart replica-0-1 replica-0-2");
+
+        waitForNodes(4, hasField("ready", true));
+    }
+
+    @Test
+    void shouldBeginADateAgainOnlyIfItHadNoReports() {
+        startCluster(1);
+        runAdmin("close");
+        runAdmin("next-day " + firstDay.plusDays(1));
+        runAdmin("next-day " + firstDay.plusDays(2));
+        startWex("order enter --dir D buy 1 ACME 10").expectFailure("market-closed");
+
+        runAdmin("next-day " + firstDay.plusDays(1));
+
+        startAdmin("next-day " + firstDay.plusDays(2)).expectFailure("cannot begin again");
+        runAdmin("open");
+    }
+
+    @Test
+    void shouldRecordTheDataRootOfAReplicaThatWasDownAtTheNextDay() throws IOException {
+        startCluster(1);
+        int endingDay = loadClusterConfig().tradingDay();
+        runAdmin("close");
+        killNodes(findNodes(hasField("name", "replica-0-2")));
+        copyClusterDirectory("host");
+        runWex("admin next-day --dir host " + firstDay.plusDays(1));
+
+        WexProcess replica = startWex("node --dir host --data-root D/data --name replica-0-2");
+        replica.waitWhileRunning(() -> replica.readErrors().contains("recovered in epoch"));
+
+        assertThat(runWex("journal verify --name replica-0-2 --dir host/days/" + endingDay))
+                .containsPattern("journal: [1-9]\\d* intact records");
+    }
+
+    @Test
+    void shouldPublishAPasswordThatWasReplacedWhileTheClusterWasStopped() throws IOException {
+        startCluster(1);
+        copyClusterDirectory("desk");
+        runWex("cluster stop --dir D");
+        Path file = workingDirectory.resolve("D/credentials.csv");
+        String oldPassword = loadClusterConfig().accounts().get(0).credentials().password();
+        TextFiles.write(file, TextFiles.read(file).replace(oldPassword, "A2B3C4D5E6F7G8H9J2K3L4M5N6"));
+
+        runWex("cluster start --dir D");
+        runWex("admin status --dir desk");
+
+        assertThat(workingDirectory.resolve("desk/credentials.csv")).content().doesNotContain(oldPassword);
+    }
+
+    @Test
+    void shouldRejectTheOrdersOfASessionUntilItsInterruptedAdditionIsRepeated() {
+        startCluster(1);
+        runAdmin("kill-switch member-1");
+        try (AdminClient client = createClient()) {
+            client.publishConfig(draft -> {
+                        Path file = draft.path().resolve("credentials.csv");
+                        TextFiles.write(
+                                file, TextFiles.read(file) + "99,member-1,native,added,A2B3C4D5E6F7G8H9J2K3L4M5N6\n");
+                    })
+                    .requireComplete();
+        }
+
+        // A new primary would journal the rules by itself.
+        assertThat(startWex("order enter --dir D --session 99 buy 1 ACME 10")
+                        .expectFailure("wex: ")
+                        .readErrors())
+                .containsAnyOf("session-rules-missing", "kill-switch");
+        runAdmin("add-member member-1 --accounts native,native");
+        startWex("order enter --dir D --session 99 buy 1 ACME 10").expectFailure("kill-switch");
+    }
+
+    private void startCluster(int partitionCount) {
+        TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\nZETA,10\n");
+        createCluster("--sessions 3 --symbols listed.csv --set reserved_orders=1000 --partitions " + partitionCount);
+        firstDay = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+    }
+
+    /** Does what a {@code next-day} does that is killed before it publishes the new day. */
+    private void endDayInJournal() {
+        try (AdminClient client = createClient()) {
+            MarketOperations.Command command = new MarketOperations.Command(
+                    ReservedCommandIds.END_OF_DAY, client.getConfig().tradingDay(), "end of day", 0, List.of());
+            WexProcess.waitUntil(
+                    "the end of the day",
+                    () -> !client.callNodes(client.getConfig().getReplicas(0), MarketOperations.EXECUTE, command)
+                            .replies()
+                            .isEmpty());
+        }
+    }
+
+    private AdminClient createClient() {
+        ConfigVersion version = new ConfigStore(workingDirectory.resolve("D")).loadPublishedVersion();
+        return new AdminClient(version, version.operators().get(0), Duration.ofMinutes(1));
+    }
+
+    private WexProcess startAdmin(String arguments) {
+        return startWex("admin " + arguments + " --dir D");
+    }
+
+    private String runAdmin(String arguments) {
+        return startAdmin(arguments).expectSuccess().readOutput();
+    }
+}
