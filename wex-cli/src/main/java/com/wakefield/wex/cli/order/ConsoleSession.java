@@ -10,9 +10,11 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Endpoint;
@@ -20,38 +22,47 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A trading session with blocking methods, which prints every report that it receives. */
+/** A trading session with blocking methods, which prints the reports that follow its login. */
 final class ConsoleSession implements SessionListener, AutoCloseable {
     /** Fills follow an order's answer with no end marker, so a command waits for this much silence. */
     private static final long LINGER_NS = MILLISECONDS.toNanos(100);
 
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(10);
 
-    private static final Set<ReportType> REFUSALS = Set.of(
-            ReportType.REJECTED, ReportType.BUSY, ReportType.UNAVAILABLE, ReportType.DUPLICATE, ReportType.NOT_OPEN);
+    /** A resent request has several answers. Of two refusals, the later one in this list says more. */
+    private static final List<ReportType> REFUSALS = List.of(
+            ReportType.UNAVAILABLE, ReportType.DUPLICATE, ReportType.NOT_OPEN, ReportType.BUSY, ReportType.REJECTED);
 
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final Set<Integer> unconfirmedPartitions = new TreeSet<>();
     private final int partitionCount;
+
+    /** By partition, the last report that preceded this command. */
+    private final long[] lastEarlierSequences;
+
     private final Duration timeout;
     private final ReportPrinter printer;
     private final TradingSession session;
     private long lastProgressNs = loop.getNowNs();
     private String disconnectDetail = "";
-    private @Nullable String refusal;
-    private boolean defersBusy;
-    private boolean isBusy;
+    private long requestId;
+    private boolean mayBeResent;
+    private boolean hasEffect;
+    private @Nullable ReportDecoder refusal;
 
     ConsoleSession(ClusterConfig config, Account account, Duration timeout, ReportPrinter printer) {
         this.partitionCount = config.getPartitionCount();
         IntStream.range(0, partitionCount).forEach(unconfirmedPartitions::add);
+        this.lastEarlierSequences = new long[partitionCount];
         this.timeout = timeout;
         this.printer = printer;
         List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
@@ -70,46 +81,42 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     /** Sends a request and waits for its reports. Throws an IllegalStateException if the exchange refuses it. */
     void sendAndWait(Consumer<TradingSession> request) {
-        waitUntil(
-                () -> unconfirmedPartitions.size() < partitionCount,
-                "no request was sent: no partition answered the login");
-        request.accept(session);
-        waitUntil(() -> session.getUnansweredCount() == 0, "the request may still take effect, but got no answer");
-        runLoopUntil(() -> loop.getNowNs() - lastProgressNs > LINGER_NS);
-        if (refusal != null) {
-            throw new IllegalStateException("the exchange answered " + refusal);
-        }
+        sendAndFindRefusal(request).ifPresent(this::throwRefusal);
     }
 
     /** Like {@link #sendAndWait}, but returns false on a BUSY, which it does not print. */
     boolean trySendAndWait(Consumer<TradingSession> request) {
-        defersBusy = true;
-        sendAndWait(request);
-        return !isBusy;
+        Optional<ReportDecoder> answer = sendAndFindRefusal(request);
+        answer.filter(report -> report.reportType() != ReportType.BUSY).ifPresent(this::throwRefusal);
+        return answer.isEmpty();
     }
 
     @Override
     public void onStreamOpened(StreamOpenedDecoder stream) {
-        unconfirmedPartitions.remove(stream.partition());
+        if (unconfirmedPartitions.remove(stream.partition())) {
+            lastEarlierSequences[stream.partition()] = stream.lastReportSequence();
+        }
     }
 
     @Override
     public void onReport(ReportDecoder report) {
-        if (defersBusy && report.reportType() == ReportType.BUSY) {
-            isBusy = true;
-            return;
-        }
-        printer.printReport(report);
         lastProgressNs = loop.getClock().getMonotonicNs();
-        if (report.requestId() == session.getNextRequestId() - 1 && REFUSALS.contains(report.reportType())) {
-            refusal = EnumNames.format(report.reportType())
-                    + (report.reason() == Reason.NONE ? "" : ": " + EnumNames.format(report.reason()));
+        boolean isAnswer = requestId != 0 && report.requestId() == requestId;
+        int rank = REFUSALS.indexOf(report.reportType());
+        if (isAnswer && rank >= 0) {
+            if (refusal == null || rank > REFUSALS.indexOf(refusal.reportType())) {
+                refusal = copyReport(report);
+            }
+        } else if (isAnswer || report.reportSequence() > lastEarlierSequences[report.partition()]) {
+            hasEffect |= isAnswer;
+            printer.printReport(report);
         }
     }
 
     @Override
     public void onDisconnect(String cause) {
         disconnectDetail = " (" + cause + ")";
+        mayBeResent = requestId != 0;
     }
 
     @Override
@@ -117,6 +124,36 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         session.close();
         loop.close();
         printer.flush();
+    }
+
+    private Optional<ReportDecoder> sendAndFindRefusal(Consumer<TradingSession> request) {
+        waitUntil(
+                () -> unconfirmedPartitions.size() < partitionCount,
+                "no request was sent: no partition answered the login");
+        requestId = session.getNextRequestId();
+        request.accept(session);
+        waitUntil(this::isOutcomeKnown, "the request may still take effect, but got no answer");
+        runLoopUntil(() -> loop.getNowNs() - lastProgressNs > LINGER_NS);
+        return hasEffect ? Optional.empty() : Optional.ofNullable(refusal);
+    }
+
+    /** UNAVAILABLE for a resent copy can precede the replay, which has the outcome of the first copy. */
+    private boolean isOutcomeKnown() {
+        boolean needsReplay =
+                mayBeResent && !hasEffect && refusal != null && refusal.reportType() == ReportType.UNAVAILABLE;
+        return session.getUnansweredCount() == 0 && (!needsReplay || session.isCaughtUp());
+    }
+
+    private void throwRefusal(ReportDecoder report) {
+        printer.printReport(report);
+        throw new IllegalStateException("the exchange answered " + EnumNames.format(report.reportType())
+                + (report.reason() == Reason.NONE ? "" : ": " + EnumNames.format(report.reason())));
+    }
+
+    private static ReportDecoder copyReport(ReportDecoder report) {
+        UnsafeBuffer copy = Frame.allocate(new ReportEncoder());
+        copy.putBytes(Frame.HEADER_LENGTH, report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH);
+        return new Frame().wrap(copy, 0).decode(new ReportDecoder());
     }
 
     private void runLoopUntil(BooleanSupplier condition) {

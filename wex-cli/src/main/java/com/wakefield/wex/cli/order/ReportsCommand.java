@@ -11,6 +11,7 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,12 +77,15 @@ final class ReportsCommand implements Runnable {
     }
 
     private static List<Integer> listSessions(ClusterConfig config, Account account) {
-        return account.protocol().isTrading()
-                ? List.of(account.session())
-                : config.accounts().stream()
-                        .filter(other ->
-                                other.protocol().isTrading() && other.member().equals(account.member()))
-                        .map(Account::session)
-                        .toList();
+        if (account.protocol().isTrading()) {
+            return List.of(account.session());
+        }
+        Stream<Integer> currentSessions = config.accounts().stream()
+                .filter(other -> other.protocol().isTrading() && other.member().equals(account.member()))
+                .map(Account::session);
+        Stream<Integer> formerSessions = config.removedSessions().keySet().stream()
+                .filter(session ->
+                        account.member().equals(config.removedSessions().get(session)));
+        return Stream.concat(currentSessions, formerSessions).toList();
     }
 }

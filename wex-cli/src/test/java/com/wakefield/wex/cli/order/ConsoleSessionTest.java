@@ -1,0 +1,184 @@
+package com.wakefield.wex.cli.order;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
+import com.wakefield.wex.protocol.codec.LoginDecoder;
+import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.transport.Acceptor;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How {@code wex order} judges its request, against a gateway whose reports the test chooses. */
+class ConsoleSessionTest {
+    private static final long ACME = Symbols.encode("ACME");
+
+    /** Longer than the silence after which the command stops waiting for fills. */
+    private static final long REPLAY_DELAY_NS = MILLISECONDS.toNanos(300);
+
+    private final EventLoop gatewayLoop = new EventLoop(new SystemPlatform());
+    private final Account account =
+            Accounts.generate(1, gatewayLoop.getRandom()).get(0);
+    private final StringWriter output = new StringWriter();
+    private volatile boolean stopped;
+    private final Thread gatewayThread = new Thread(() -> gatewayLoop.runUntil(() -> stopped, 0));
+    private long reportSequence;
+    private int copyCount;
+
+    @AfterEach
+    void stopGateway() throws InterruptedException {
+        stopped = true;
+        gatewayThread.join();
+        gatewayLoop.close();
+    }
+
+    @Test
+    void shouldNotTakeAReplayedBusyForTheAnswer() {
+        try (ConsoleSession console = connect(() -> 1, (connection, requestId) -> {
+            sendReport(connection, ReportType.BUSY, 77);
+            sendReport(connection, ReportType.ACCEPTED, requestId);
+        })) {
+            assertThat(console.trySendAndWait(ConsoleSessionTest::enterOrder)).isTrue();
+        }
+
+        assertThat(output.toString()).startsWith("accepted ").hasLineCount(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ACCEPTED, DUPLICATE", "CANCELED, NOT_OPEN", "UNAVAILABLE, ACCEPTED"})
+    void shouldSucceedIfEitherCopyOfAResentRequestTookEffect(ReportType firstAnswer, ReportType secondAnswer) {
+        try (ConsoleSession console = connectAndLoseFirstConnection(firstAnswer, secondAnswer)) {
+            console.sendAndWait(ConsoleSessionTest::enterOrder);
+        }
+
+        assertThat(output.toString()).matches("(accepted|canceled) .*\n");
+    }
+
+    @Test
+    void shouldNameTheRefusalOfTheFirstCopy() {
+        try (ConsoleSession console = connectAndLoseFirstConnection(ReportType.REJECTED, ReportType.DUPLICATE)) {
+            assertThatIllegalStateException()
+                    .isThrownBy(() -> console.sendAndWait(ConsoleSessionTest::enterOrder))
+                    .withMessage("the exchange answered rejected");
+        }
+    }
+
+    private static void enterOrder(TradingSession session) {
+        session.enter(1, ACME, Side.BUY, 100, 100_000, TimeInForce.DAY);
+    }
+
+    private ConsoleSession connectAndLoseFirstConnection(ReportType firstAnswer, ReportType secondAnswer) {
+        return connect(() -> copyCount, (connection, requestId) -> {
+            if (++copyCount == 1) {
+                connection.close();
+                return;
+            }
+            sendReport(connection, firstAnswer, requestId);
+            gatewayLoop
+                    .createTimer(() -> sendReport(connection, secondAnswer, requestId))
+                    .schedule(firstAnswer == ReportType.UNAVAILABLE ? REPLAY_DELAY_NS : 0);
+        });
+    }
+
+    /** {@code replayEnd} gives the last report at each login, and {@code requestHandler} gets each request ID. */
+    private ConsoleSession connect(LongSupplier replayEnd, ObjLongConsumer<Connection> requestHandler) {
+        Endpoint endpoint = gatewayLoop
+                .listen(
+                        new Endpoint("127.0.0.1", 0),
+                        ConnectionOptions.INTERNAL,
+                        new ScriptedGateway(account, replayEnd, requestHandler))
+                .getEndpoint();
+        gatewayThread.start();
+        List<NodeConfig> nodes = List.of(
+                new NodeConfig(
+                        "gateway",
+                        NodeKind.GATEWAY,
+                        endpoint.host(),
+                        Map.of(Service.ORDER, endpoint.port()),
+                        NodeConfig.NO_PARTITION,
+                        0,
+                        1),
+                new NodeConfig("replica", NodeKind.REPLICA, endpoint.host(), Map.of(), 0, 0, 1));
+        ClusterConfig config =
+                new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(account), "");
+        return new ConsoleSession(config, account, Duration.ofSeconds(60), new ReportPrinter(new PrintWriter(output)));
+    }
+
+    private void sendReport(Connection connection, ReportType type, long requestId) {
+        connection
+                .append(new ReportEncoder())
+                .reportType(type)
+                .session(account.session())
+                .reportSequence(type == ReportType.UNAVAILABLE ? 0 : ++reportSequence)
+                .requestId(requestId);
+    }
+
+    private record ScriptedGateway(Account account, LongSupplier replayEnd, ObjLongConsumer<Connection> requestHandler)
+            implements Acceptor, ConnectionHandler {
+        @Override
+        public String findPassword(String username) {
+            return account.credentials().password();
+        }
+
+        @Override
+        public ConnectionHandler accept(Connection connection, String username) {
+            return this;
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            if (frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
+                requestHandler.accept(
+                        connection,
+                        frame.decode(new OrderRequestDecoder()).request().requestId());
+            } else if (frame.getType() == LoginDecoder.TEMPLATE_ID) {
+                connection
+                        .append(new LoginAcceptedEncoder())
+                        .session(account.session())
+                        .partitionCount(1)
+                        .streamCount(1);
+                connection
+                        .append(new StreamOpenedEncoder())
+                        .session(account.session())
+                        .lastReportSequence(replayEnd.getAsLong())
+                        .nextReportSequence(1);
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {}
+    }
+}
