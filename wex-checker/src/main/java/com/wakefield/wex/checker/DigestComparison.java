@@ -7,6 +7,7 @@ import com.wakefield.wex.checker.digest.JournalDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.protocol.Recoveries;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -103,9 +104,11 @@ final class DigestComparison {
         long unreceivedCount = 0;
         long lastSequence = 0;
         for (StreamDigest range : ranges) {
-            unreceivedCount += Math.max(0, range.getStartSequence() - lastSequence);
-            lastSequence = Math.max(lastSequence, range.getLastSequence());
+            long rangeEnd = journaled.findRangeEnd(range.getLastSequence());
+            unreceivedCount +=
+                    Math.max(0, Recoveries.getOrdinal(Math.min(range.getStartSequence(), rangeEnd)) - lastSequence);
+            lastSequence = Math.max(lastSequence, Recoveries.getOrdinal(Math.min(range.getLastSequence(), rangeEnd)));
         }
-        return unreceivedCount + Math.max(0, journaled.getLastSequence() - lastSequence);
+        return unreceivedCount + Math.max(0, Recoveries.getOrdinal(journaled.getLastSequence()) - lastSequence);
     }
 }

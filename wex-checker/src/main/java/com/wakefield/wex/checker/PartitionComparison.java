@@ -109,9 +109,10 @@ final class PartitionComparison {
                     + " received them, differ from the journal of " + journalName
                     + differ.describeFirstDifference(received, comparison, journalName);
         }
+        long rangeEnd = expected.findRangeEnd(received.getLastSequence());
         return "session " + received.receivingSession() + " received report " + received.getLastSequence() + " of "
                 + received.id() + ", but the most advanced journal, of " + journalName + ", ends at report "
-                + expected.getLastSequence();
+                + rangeEnd + (rangeEnd < expected.getLastSequence() ? " before a recovery" : "");
     }
 
     private void compareEntries(JournalDigest first, JournalDigest second) {
@@ -143,7 +144,7 @@ final class PartitionComparison {
 
         boolean containsStream(StreamDigest received) {
             StreamDigest expected = getStream(received.id());
-            return expected.getLastSequence() >= received.getLastSequence()
+            return expected.findRangeEnd(received.getLastSequence()) >= received.getLastSequence()
                     && StreamComparison.compareStreams(received, expected).outcome() != Outcome.DIFFERENT_REPORTS;
         }
     }

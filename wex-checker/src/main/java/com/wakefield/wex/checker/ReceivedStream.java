@@ -3,6 +3,7 @@ package com.wakefield.wex.checker;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.ArrayDeque;
@@ -47,7 +48,10 @@ final class ReceivedStream {
         StreamHasher hasher = ranges.peekLast();
         long expectedSequence = hasher == null ? login.nextReportSequence() : hasher.getReportSequence() + 1;
         // Over FIX, only the journal can tell whether a skipped report was an event.
-        boolean hasGap = sequence > expectedSequence && !id.overFix();
+        boolean hasGap = Recoveries.getOrdinal(sequence) > Recoveries.getOrdinal(expectedSequence) && !id.overFix();
+        boolean followsRecovery =
+                Recoveries.getRecoveryNumber(sequence) > Recoveries.getRecoveryNumber(expectedSequence);
+        hasGap |= followsRecovery && !id.overFix() && report.reportType() != ReportType.NOTICE;
         if (hasGap || sequence < expectedSequence) {
             findings.addViolation(
                     Promise.REPORT_SEQUENCE,
@@ -57,7 +61,7 @@ final class ReceivedStream {
         if (sequence < expectedSequence) {
             return null;
         }
-        if (hasher == null || hasGap) {
+        if (hasher == null || hasGap || followsRecovery) {
             hasher = new StreamHasher(id, receivingSession, sequence - 1, List.of(login.lastReportSequence()));
             ranges.add(hasher);
         }

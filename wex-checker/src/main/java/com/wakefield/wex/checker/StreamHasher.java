@@ -4,6 +4,7 @@ import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.Checkpoint;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
 import com.wakefield.wex.checker.history.Hashes;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class StreamHasher {
 
     /** Passes over the reports before {@code event}, which a stream over FIX leaves out. */
     void skipReportsBefore(ReportDecoder event) {
+        endRangeBefore(event);
         reportSequence = event.reportSequence() - 1;
         if (reportSequence >= nextCheckpointSequence) {
             addCheckpoint();
@@ -77,6 +79,7 @@ final class StreamHasher {
     }
 
     void addReport(ReportDecoder report) {
+        endRangeBefore(report);
         reportHash += hashReport(id, report);
         reportSequence = report.reportSequence();
         if (reportSequence >= nextCheckpointSequence) {
@@ -100,5 +103,12 @@ final class StreamHasher {
     StreamDigest buildDigest() {
         addCheckpoint();
         return new StreamDigest(id, receivingSession, List.copyOf(checkpoints));
+    }
+
+    /** Marks the last report that a recovery has kept. */
+    private void endRangeBefore(ReportDecoder report) {
+        if (Recoveries.getRecoveryNumber(report.reportSequence()) != Recoveries.getRecoveryNumber(reportSequence)) {
+            addCheckpoint();
+        }
     }
 }

@@ -10,9 +10,12 @@ import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.ScriptedRun.Request;
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +46,19 @@ class JournalPromisesTest {
     void shouldCatchATradeThatIsInNoJournal() {
         assertViolates(checkJournals(List.of(lagging, lagging, lagging)), Promise.DURABILITY);
         assertViolates(checkJournals(List.of(List.of(), List.of(), List.of())), Promise.DURABILITY);
+    }
+
+    @Test
+    void shouldCatchOnlyARecoveryThatVoidsAReceivedReport() {
+        Input recovery = new Input(
+                Recoveries.moveCounter(2, 1), run.getNowNs(), new UnsafeBuffer(ControlInputs.encodeRecovery(1)));
+        lagging.add(recovery);
+        saved.add(recovery);
+
+        assertViolates(checkJournals(List.of(lagging, lagging, lagging)), Promise.DURABILITY);
+        assertViolates(checkOnSeparateHosts(List.of(lagging, lagging, lagging)), Promise.DURABILITY);
+        assertClean(checkJournals(List.of(saved, saved, saved)));
+        assertClean(checkOnSeparateHosts(List.of(saved, saved, saved)));
     }
 
     @Test

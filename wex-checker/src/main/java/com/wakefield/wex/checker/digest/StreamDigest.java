@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker.digest;
 
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Recoveries;
 import java.util.List;
 
 /**
@@ -61,6 +62,18 @@ public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> c
 
     public long getLastSequence() {
         return checkpoints.get(checkpoints.size() - 1).reportSequence();
+    }
+
+    /**
+     * Returns the last report sequence before the first recovery that follows {@code reportSequence}, or the very last.
+     */
+    public long findRangeEnd(long reportSequence) {
+        return checkpoints.stream()
+                .mapToLong(Checkpoint::reportSequence)
+                .filter(sequence ->
+                        Recoveries.getRecoveryNumber(sequence) <= Recoveries.getRecoveryNumber(reportSequence))
+                .max()
+                .orElse(0);
     }
 
     public long getReportCount() {
