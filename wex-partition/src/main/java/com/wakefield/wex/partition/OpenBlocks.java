@@ -34,6 +34,7 @@ final class OpenBlocks {
     private static final int BLOCK_OFFSET = LAST_REPORT_OFFSET + ReportDecoder.BLOCK_LENGTH;
     private static final int REPORTS_OFFSET = BLOCK_OFFSET + ReportBlock.HEADER_LENGTH;
     private static final int TYPICAL_REPORT_LENGTH = 56;
+    static final int MAX_USED_LENGTH = BLOCK_OFFSET + ReportBlock.MAX_LENGTH + ReportBlock.MAX_REPORT_LENGTH;
     private static final VarHandle CHAR_VIEW = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
 
     private final UnsafeBuffer buffer = new UnsafeBuffer();
