@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
@@ -33,7 +34,7 @@ final class JournalStream {
         boolean isPositionUnverified = subscription.seenEpoch() == 0;
         if (!isPositionUnverified) {
             replica.verifySeenEntry(
-                    subscription.epoch(), new JournalEnd(subscription.seenEpoch(), subscription.position()));
+                    new JournalEnd(subscription.seenEpoch(), subscription.position()), JournalIndex.UNKNOWN_CHECKSUM);
         }
         this.replica = replica;
         this.connection = connection;

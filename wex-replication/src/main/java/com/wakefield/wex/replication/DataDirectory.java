@@ -7,6 +7,7 @@ import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.log.SegmentIdentities;
+import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskTree;
 import java.util.Optional;
@@ -81,6 +82,26 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
      */
     public void replaceData(String replacementName, String keptName) {
         new DataRollover(directory, dataRoot, keptName).replaceFiles(replacementName);
+    }
+
+    /** Keeps the replica from starting, and so from changing its data, until {@link #replaceData} has finished. */
+    public void beginReplacement() {
+        if (!directory.exists(HaltMarker.FILE_NAME)) {
+            HaltMarker.write(directory, DataRollover.INTERRUPTION_CAUSE);
+        }
+    }
+
+    /** Finishes a {@link #replaceData} that was interrupted after it had removed the replacement. */
+    public void finishReplacement(String keptName) {
+        new DataRollover(directory, dataRoot, keptName).finishReplacement();
+    }
+
+    /** Makes a replica on {@code disk} keep its set from resuming without the recovery {@code recoveryNumber}. */
+    public static void requireRecovery(Disk disk, int recoveryNumber) {
+        try (ValueFile file = new ValueFile(disk, RollbackDetector.RECOVERY_FILE_NAME)) {
+            file.write(recoveryNumber);
+            file.sync();
+        }
     }
 
     /** Moves the data aside if its identity file names a day before {@code day}. */

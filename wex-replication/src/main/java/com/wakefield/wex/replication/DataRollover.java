@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.DiskTree;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class DataRollover {
     private static final Logger LOG = LoggerFactory.getLogger(DataRollover.class);
     private static final String MARKER_NAME = "rolled-over";
+    static final String INTERRUPTION_CAUSE = "wex admin recover-partition was interrupted; repeat it";
     private static final String FALLBACK_ROOT_NAME = "past-days";
     private static final Set<String> PERMANENT_NAMES =
             Set.of(DataDirectory.LOCK_FILE_NAME, MARKER_NAME, FALLBACK_ROOT_NAME, "lost+found");
@@ -60,9 +62,7 @@ final class DataRollover {
         if (dataRoot.findSubdirectory(nodeName).isEmpty()) {
             copyFiles(dataRoot);
         }
-        if (!directory.exists(HaltMarker.FILE_NAME)) {
-            HaltMarker.write(directory, "wex admin recover-partition was interrupted; repeat it");
-        }
+        HaltMarker.write(directory, INTERRUPTION_CAUSE);
         listEntries(directory).stream()
                 .filter(name -> !name.equals(HaltMarker.FILE_NAME))
                 .forEach(directory::deleteTree);
@@ -72,9 +72,16 @@ final class DataRollover {
         String temporaryName = nodeName + ".tmp";
         dataRoot.rename(replacementName, temporaryName);
         dataRoot.syncDirectory();
-        directory.delete(HaltMarker.FILE_NAME);
-        directory.syncDirectory();
-        dataRoot.deleteTree(temporaryName);
+        finishReplacement();
+    }
+
+    /** Performs the steps of {@link #replaceFiles} that follow the removal of the replacement. */
+    void finishReplacement() {
+        if (HaltMarker.readCause(directory).equals(Optional.of(INTERRUPTION_CAUSE))) {
+            directory.delete(HaltMarker.FILE_NAME);
+            directory.syncDirectory();
+        }
+        dataRoot.deleteTree(nodeName + ".tmp");
     }
 
     /** Deletes the files that an interrupted {@link #moveFiles} has already copied. */

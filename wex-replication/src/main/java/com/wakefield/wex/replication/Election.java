@@ -50,6 +50,7 @@ final class Election {
     private final PeerSet peerSet;
     private final Storage<?> storage;
     private final PrimaryRole primaryRole;
+    private final RollbackDetector rollbackDetector;
     private @Nullable Ballot preVote;
     private @Nullable Ballot ballot;
     private long nextAttemptNs;
@@ -80,13 +81,15 @@ final class Election {
             ReplicaState state,
             PeerSet peerSet,
             Storage<?> storage,
-            PrimaryRole primaryRole) {
+            PrimaryRole primaryRole,
+            RollbackDetector rollbackDetector) {
         this.loop = loop;
         this.ownIndex = ownIndex;
         this.state = state;
         this.peerSet = peerSet;
         this.storage = storage;
         this.primaryRole = primaryRole;
+        this.rollbackDetector = rollbackDetector;
     }
 
     void poll(long nowNs) {
@@ -295,7 +298,19 @@ final class Election {
                     damagedCount,
                     savedPosition);
         }
-        return !mayHaveLostEntries;
+        return !mayHaveLostEntries && hasEveryRecovery();
+    }
+
+    /** An operator confirms a recovery on one host after another, which removes their evidence of the loss. */
+    private boolean hasEveryRecovery() {
+        int recoveryNumber = rollbackDetector.findMissingRecovery();
+        if (recoveryNumber > 0 && !reportedLostEntries) {
+            reportedLostEntries = true;
+            LOG.error(
+                    "cannot elect a primary: no journal has recovery {}; repeat wex admin recover-partition on each host",
+                    recoveryNumber);
+        }
+        return recoveryNumber == 0;
     }
 
     /** A peer's status may predate the entry that another has recorded as saved, so this waits for newer ones. */

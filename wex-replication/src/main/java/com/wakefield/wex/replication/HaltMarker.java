@@ -15,10 +15,13 @@ final class HaltMarker {
     private HaltMarker() {}
 
     static void write(Disk disk, String cause) {
-        try (DiskFile file = disk.open(FILE_NAME)) {
+        String temporaryName = FILE_NAME + ".tmp";
+        disk.delete(temporaryName);
+        try (DiskFile file = disk.open(temporaryName)) {
             file.write(UTF_8.encode(cause), 0);
             file.sync();
         }
+        disk.rename(temporaryName, FILE_NAME);
         disk.syncDirectory();
     }
 

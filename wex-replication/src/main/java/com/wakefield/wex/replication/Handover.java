@@ -18,6 +18,11 @@ final class Handover {
     /** Consumers retry with a backoff, so they may not yet be connected to a backup that has just started. */
     private static final long MIN_CONNECTED_NS = MILLISECONDS.toNanos(500);
 
+    private static final long MAX_READ_STALL_NS = SECONDS.toNanos(3);
+
+    /** Limits the handovers while no replica can read the entries. */
+    private static final long STALL_HANDOVER_INTERVAL_NS = SECONDS.toNanos(60);
+
     private final ReplicaState state;
     private final PrimaryRole primaryRole;
     private final Election election;
@@ -25,6 +30,7 @@ final class Handover {
 
     private boolean requested;
     private long deadlineNs;
+    private long nextStallHandoverNs;
     private long probePosition;
     private IntPredicate successorFilter = index -> true;
 
@@ -47,6 +53,15 @@ final class Handover {
             deadlineNs = nowNs + SECONDS.toNanos(TIMEOUT_SECONDS);
             probePosition = 0;
             successorFilter = filter;
+        }
+    }
+
+    /** Hands over if a backup needs entries that this replica cannot read. The other backup may be able to. */
+    void startIfReadsStall(long nowNs) {
+        if (primaryRole.getReadStallNs(nowNs) > MAX_READ_STALL_NS && nowNs >= nextStallHandoverNs) {
+            LOG.warn("handing over, because the entries that a backup needs cannot be read");
+            nextStallHandoverNs = nowNs + STALL_HANDOVER_INTERVAL_NS;
+            start(nowNs);
         }
     }
 

@@ -98,6 +98,15 @@ final class PrimaryRole {
         return null;
     }
 
+    /** Returns for how long a backup has been waiting for entries that this replica cannot read. */
+    long getReadStallNs(long nowNs) {
+        long stallNs = 0;
+        for (int index = 0; index < streams.size(); index++) {
+            stallNs = Math.max(stallNs, nowNs - streams.get(index).lastReadNs);
+        }
+        return stallNs;
+    }
+
     void sealEntry() {
         sealEntry(0);
     }
@@ -235,6 +244,7 @@ final class PrimaryRole {
         private final Peer peer;
         private final Connection connection;
         private final LogCursor cursor;
+        private long lastReadNs = loop.getNowNs();
         private long announcedStoredPosition;
         private long announcedSavedPosition;
         private long acknowledgedPosition;
@@ -251,9 +261,13 @@ final class PrimaryRole {
 
         int send() {
             if (connection.getPendingBytes() >= MAX_PENDING_BYTES) {
+                lastReadNs = loop.getNowNs();
                 return 0;
             }
             int length = cursor.poll(journal.getEndPosition());
+            if (length > 0 || cursor.getPosition() == journal.getEndPosition()) {
+                lastReadNs = loop.getNowNs();
+            }
             if (cursor.isMisaligned()) {
                 connection.disconnect(
                         DisconnectReason.PROTOCOL_ERROR, "no entry starts at position " + cursor.getPosition());

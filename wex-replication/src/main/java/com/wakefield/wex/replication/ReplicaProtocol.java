@@ -72,12 +72,13 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 snapshotTransfer,
                 new TruncationGuard(disk, options.logSizes(), storage),
                 this::halt);
-        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole);
+        rollbackDetector = new RollbackDetector(disk, state, storage, this::halt);
+        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole, rollbackDetector);
         handover = new Handover(state, primaryRole, election, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
         this.listener = listener;
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
-        rollbackDetector = new RollbackDetector(state, storage, this::halt);
+
         new DeletionDetector(loop, state, storage);
         peerSet.start();
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
@@ -149,6 +150,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         if (draining && state.isPrimary() && peerSet.hasPossibleSuccessor()) {
             handover.start(nowNs);
         }
+        handover.startIfReadsStall(nowNs);
         workCount += handover.poll(nowNs);
         if (broadcastRole != state.getRole()) {
             broadcastRole = state.getRole();

@@ -5,6 +5,8 @@ import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.transport.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +17,8 @@ import java.util.function.Consumer;
  * on.
  */
 final class RollbackDetector {
+    static final String RECOVERY_FILE_NAME = "recovery-number";
+
     private final ReplicaState state;
     private final Storage<?> storage;
     private final Consumer<String> haltAction;
@@ -38,11 +42,13 @@ final class RollbackDetector {
         }
     }
 
-    RollbackDetector(ReplicaState state, Storage<?> storage, Consumer<String> haltAction) {
+    RollbackDetector(Disk disk, ReplicaState state, Storage<?> storage, Consumer<String> haltAction) {
         this.state = state;
         this.storage = storage;
         this.haltAction = haltAction;
-        long recoveryEpoch = Recoveries.moveCounter(0, storage.getStartRecord().getRecoveryNumber());
+        int recoveryNumber = Math.max(
+                storage.getStartRecord().getRecoveryNumber(), (int) ValueFile.read(disk, RECOVERY_FILE_NAME, 1)[0]);
+        long recoveryEpoch = Recoveries.moveCounter(0, recoveryNumber);
         addSeenEntry(new JournalEnd(recoveryEpoch, 0), JournalIndex.UNKNOWN_CHECKSUM);
     }
 
@@ -53,6 +59,16 @@ final class RollbackDetector {
             unconfirmed.add(added);
             checkSeenEntries();
         }
+    }
+
+    /** Returns the number of a recovery that is known to have begun and that this journal lacks, or 0. */
+    int findMissingRecovery() {
+        int ownNumber = Recoveries.getRecoveryNumber(storage.getJournalEnd().lastEpoch());
+        return unconfirmed.stream()
+                .mapToInt(Evidence::getRecoveryNumber)
+                .filter(number -> number > ownNumber)
+                .max()
+                .orElse(0);
     }
 
     void onStatus(PeerStatusDecoder status) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Worker;
@@ -15,7 +16,7 @@ import com.wakefield.wex.transport.Worker;
  * primary was elected by replicas that had lost data.
  */
 final class SavedEndRecord implements AutoCloseable {
-    static final String FILE_NAME = "saved-end";
+    static final String FILE_NAME = LogVerifier.SAVED_END_FILE_NAME;
 
     private static final String EARLIER_EPOCH_FILE_NAME = "earlier-saved-end";
     private static final long WRITE_INTERVAL_NS = MILLISECONDS.toNanos(10);

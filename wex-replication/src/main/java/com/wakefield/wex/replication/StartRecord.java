@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.ForeignDataException;
@@ -14,6 +16,8 @@ import java.util.stream.IntStream;
  * replica serves nothing until the file is synced.
  */
 public final class StartRecord {
+    private static final long MAX_WRITE_DURATION_NS = SECONDS.toNanos(1);
+
     private final Disk disk;
     private final String fileName;
     private final ClusterDay day;
@@ -24,6 +28,7 @@ public final class StartRecord {
     private int recoveryNumber;
     private boolean writeStarted;
     private boolean durable;
+    private long writeStartNs;
 
     private record Content(ClusterDay day, int recoveryNumber, int generation) {
         static Content read(Disk disk, String fileName) {
@@ -83,6 +88,10 @@ public final class StartRecord {
         return hadStarted || writeStarted;
     }
 
+    boolean isStalled(long nowNs) {
+        return writeStarted && !durable && nowNs - writeStartNs > MAX_WRITE_DURATION_NS;
+    }
+
     boolean isDurable() {
         return durable;
     }
@@ -90,10 +99,11 @@ public final class StartRecord {
     /**
      * Call this once an entry is saved. Each process writes the file, since its predecessor may have failed to sync it.
      */
-    void onEntrySaved(int currentRecoveryNumber) {
+    void onEntrySaved(long nowNs, int currentRecoveryNumber) {
         if (!writeStarted || currentRecoveryNumber > recoveryNumber) {
             writeStarted = true;
             durable = false;
+            writeStartNs = nowNs;
             recoveryNumber = Math.max(recoveryNumber, currentRecoveryNumber);
             int writtenNumber = recoveryNumber;
             worker.execute(() -> writeFile(writtenNumber), () -> durable = writtenNumber == recoveryNumber);

@@ -14,7 +14,6 @@ import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Worker;
 import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -43,14 +42,14 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     Storage(EventLoop loop, Disk disk, Disk recordDisk, ReplicaOptions options, Supplier<S> stateMachineFactory) {
         this.loop = loop;
         DataIdentity identity = options.getDataIdentity();
-        Worker recordWorker = loop.createWorker("saved-record");
-        startRecord = new StartRecord(recordDisk, options, recordWorker);
+
+        startRecord = new StartRecord(recordDisk, options, loop.createWorker("start-record"));
         DataDirectory.assignIdentity(disk, identity, options.logSizes());
         snapshotStore = new SnapshotStore<>(disk, identity, stateMachineFactory);
         Snapshot<S> snapshot = snapshotStore.loadNewest();
         snapshotStore.deleteDamaged();
         loadFirstChecksums(disk, options.logSizes(), snapshot.journalIndex());
-        savedEndRecord = new SavedEndRecord(disk, recordWorker);
+        savedEndRecord = new SavedEndRecord(disk, loop.createWorker("saved-record"));
         JournalEnd snapshotEnd = snapshot.journalIndex().getEnd();
         failures = new BackgroundFailures(loop);
         journal =
@@ -109,7 +108,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     /** Records that the entries up to {@code savedPosition} are saved in {@code epoch}, if that is due. */
     void recordSavedPosition(long nowNs, long epoch, long savedPosition) {
         if (savedPosition > 0) {
-            startRecord.onEntrySaved(Recoveries.getRecoveryNumber(epoch));
+            startRecord.onEntrySaved(nowNs, Recoveries.getRecoveryNumber(epoch));
         }
         savedEndRecord.poll(nowNs, journal.getIndex(), Math.min(savedPosition, syncer.getSyncedPosition()));
     }
@@ -151,9 +150,9 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
                 && outputLog.getWrittenPosition() == outputLog.getEndPosition();
     }
 
-    /** Returns whether the disk is so far behind that this replica cannot be the primary. */
+    /** Returns whether a disk is so far behind that this replica cannot be the primary. */
     boolean isStalled(long nowNs) {
-        return journal.isBacklogFull() || outputLog.isStalled(nowNs);
+        return journal.isBacklogFull() || outputLog.isStalled(nowNs) || startRecord.isStalled(nowNs);
     }
 
     /** Starts the background work that is due. */

@@ -43,6 +43,17 @@ class RestartAvailabilityTest {
     }
 
     @Test
+    void shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls() {
+        replicaSet.getReplicas().forEach(TestReplica::crash);
+        primary.getRecordDisk().stallWrites(Duration.ofHours(1).toNanos());
+
+        replicaSet.getReplicas().forEach(TestReplica::start);
+        replicaSet.saveInputs(1);
+
+        assertThat(replicaSet.waitForPrimary()).isNotSameAs(primary);
+    }
+
+    @Test
     @ExpectedFailure(bug = 4, message = "a primary of two running replicas")
     void shouldResumeWithAnIntactDiskWhileAnotherReplicaIsDown() {
         firstBackup.crash();

@@ -48,6 +48,24 @@ class RollbackTest {
     }
 
     @Test
+    void shouldElectNoPrimaryWhileARecoveryHasEmptiedTwoReplicasAndNotReachedItsSource() {
+        replicaSet.saveInputs(5);
+        replicas.forEach(TestReplica::crash);
+        for (TestReplica replica : replicas.subList(0, 2)) {
+            replica.getDisk().wipe();
+            DataDirectory.requireRecovery(replica.getDisk(), 1);
+        }
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas)
+                .noneMatch(TestReplica::isServing)
+                .extracting(TestReplica::getFailure)
+                .containsOnlyNulls();
+    }
+
+    @Test
     void shouldNotHaltWhenOnlyTheBackupLacksTheEntry() {
         TestReplica backup = replicaSet.getBackups().get(0);
         backup.getProcess().pause();

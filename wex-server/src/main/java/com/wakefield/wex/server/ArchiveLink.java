@@ -1,5 +1,8 @@
 package com.wakefield.wex.server;
 
+import static com.wakefield.wex.replication.log.ArchiveLocation.OWNER_FILE_NAME;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
@@ -31,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * archive directory belongs to one data directory. A copy of that has the same link, so it gets an archive of its own.
  */
 final class ArchiveLink {
-    static final String OWNER_FILE_NAME = "owner.txt";
 
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveLink.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("[a-z]+-[0-9a-f]{16}\\.log(\\.zst)?");
@@ -101,8 +103,10 @@ final class ArchiveLink {
                 if (readOwner(link).isEmpty()) {
                     writeOwner(link);
                 }
+                ArchiveLocation.recordUse(disk, true);
                 return Optional.empty();
             }
+            ArchiveLocation.recordUse(disk, false);
             // An empty data directory must neither adopt nor overwrite the segments of another journal.
             Optional<Path> parent = root.isPresent() ? root.map(ArchiveRoot::nodeDirectory) : findInheritedVolume();
             return parent.isPresent() ? Optional.of(createArchive(parent.get())) : Optional.empty();
@@ -189,7 +193,7 @@ final class ArchiveLink {
     /** Returns the empty string if {@code archive} has no owner, also because writing it has failed. */
     private static String readOwner(Path archive) throws IOException {
         Path ownerFile = archive.resolve(OWNER_FILE_NAME);
-        return Files.exists(ownerFile) ? Files.readString(ownerFile) : "";
+        return Files.exists(ownerFile) ? new String(Files.readAllBytes(ownerFile), UTF_8) : "";
     }
 
     private void writeOwner(Path archive) throws IOException {

@@ -3,6 +3,7 @@ package com.wakefield.wex.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +59,7 @@ class ArchiveLinkTest {
             Files.writeString(archive.resolve("journal-000000000000000" + index + ".log.zst"), "original");
         }
         if (!hasOwnerFile) {
-            Files.delete(archive.resolve(ArchiveLink.OWNER_FILE_NAME));
+            Files.delete(archive.resolve(ArchiveLocation.OWNER_FILE_NAME));
         }
         Files.createFile(copy.resolve("journal-0000000000000002.log"));
         Path link = Files.createSymbolicLink(copy.resolve(SegmentArchiver.DIRECTORY_NAME), archive);
@@ -70,9 +71,17 @@ class ArchiveLinkTest {
                 .containsExactlyInAnyOrder(
                         "journal-0000000000000000.log.zst",
                         "journal-0000000000000001.log.zst",
-                        ArchiveLink.OWNER_FILE_NAME);
+                        ArchiveLocation.OWNER_FILE_NAME);
         assertThat(link.resolve("journal-0000000000000001.log.zst")).hasContent("original");
         assertThat(archive.resolve("journal-0000000000000003.log.zst")).hasContent("original");
+    }
+
+    @Test
+    void shouldReplaceAnArchiveWhoseOwnerFileIsNoText() throws IOException {
+        Path archive = attachArchive();
+        Files.write(archive.resolve(ArchiveLocation.OWNER_FILE_NAME), new byte[] {-1});
+
+        assertThat(attachArchive()).isNotEqualTo(archive);
     }
 
     private Path attachArchive() throws IOException {

@@ -48,7 +48,7 @@ class ArchiveVolumeIT extends SystemTestBase {
     void shouldNotStartAReplicaWhoseLinkedArchiveIsNotMounted() throws IOException {
         createCluster(OPTIONS);
         runShell("mkdir volume && ln -s $PWD/volume " + LINK);
-        runShell("touch volume/earlier-file");
+
         runWex("cluster stop --dir D");
 
         runShell("mv volume unmounted");
@@ -60,7 +60,7 @@ class ArchiveVolumeIT extends SystemTestBase {
 
         runShell("mv volume unmounted && mkdir volume");
         startWex("admin recover-partition --dir D --partition 0").expectFailure("mount the archive");
-        startWex("cluster start --dir D").expectFailure("is empty, but had files; mount the archive");
+        startWex("cluster start --dir D").expectFailure("has lost its owner.txt; mount the archive");
     }
 
     @Test

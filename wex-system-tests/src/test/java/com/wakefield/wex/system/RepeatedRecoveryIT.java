@@ -21,6 +21,7 @@ class RepeatedRecoveryIT extends SystemTestBase {
         runWex("cluster stop --dir D");
         Path keptDirectory = Files.createDirectory(workingDirectory.resolve("D/data/replica-0-0.before-recovery-1"));
         Files.createFile(keptDirectory.resolve("earlier-day"));
+        startWex(RECOVER + " --confirm 1:replica-0-0:1").expectFailure("does not match the journal");
 
         runWex(RECOVER + " --confirm " + readProposal());
 
@@ -32,7 +33,14 @@ class RepeatedRecoveryIT extends SystemTestBase {
         IoUtil.delete(workingDirectory.resolve("D/data").toFile(), false);
         startWex(RECOVER + " --confirm 1:replica-0-0:0").expectFailure("has the number of an earlier recovery");
         startWex(RECOVER + " --confirm 2:replica-0-0:0:20200102").expectFailure("is for trading day 20200102");
-        runWex(RECOVER + " --confirm " + readProposal());
+        String proposal = readProposal();
+        runWex(RECOVER + " --confirm " + proposal);
+        runWex("cluster stop --dir D");
+        // This is the state after an interruption at the last step.
+        Files.writeString(
+                workingDirectory.resolve("D/data/replica-0-2/halted.txt"),
+                "wex admin recover-partition was interrupted; repeat it");
+        runWex(RECOVER + " --confirm " + proposal);
 
         assertThat(runWex(ORDER)).containsPattern("symbol_sequence=2\\d{11}");
     }

@@ -42,6 +42,7 @@ public final class SimulatedDisk implements DiskTree {
     private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE;
     private boolean linkable = true;
+    private boolean readOnly;
     private long latencyNs;
     private long syncLatencyNs;
     private long readLatencyNs;
@@ -189,6 +190,11 @@ public final class SimulatedDisk implements DiskTree {
         syncStallEndNs = simulation.getNowNs() + durationNs;
     }
 
+    /** Makes every modification fail. */
+    public void setReadOnly(boolean readOnly) {
+        this.readOnly = readOnly;
+    }
+
     /** Makes each read block the calling thread for {@code readLatencyNs}. */
     public void setReadLatencyNs(long readLatencyNs) {
         this.readLatencyNs = readLatencyNs;
@@ -283,6 +289,9 @@ public final class SimulatedDisk implements DiskTree {
     }
 
     private void beginModification() {
+        if (readOnly) {
+            throw new UncheckedIOException(new IOException("Read-only file system"));
+        }
         simulation.beginSystemCall(latencyNs);
         blockUntil(writeStallEndNs);
     }

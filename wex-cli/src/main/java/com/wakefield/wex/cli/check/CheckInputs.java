@@ -12,8 +12,8 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalReader;
-import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
@@ -107,7 +107,7 @@ public record CheckInputs(
     }
 
     private static void readJournal(Disk disk, Consumer<LogRecord> consumer) throws IOException {
-        long syncedPosition = JournalSyncer.readSyncedEnd(disk).position();
+        long syncedPosition = LogVerifier.readRecordedEnd(disk);
         try (JournalReader reader = new JournalReader(disk, LogSizes.DEFAULTS)) {
             for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
                 consumer.accept(entry);

@@ -65,6 +65,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 ? null
                 : RecoveryPlan.parse(confirmation, directories.identity().day().tradingDay());
         if (plan != null && directories.hasApplied(plan)) {
+            directories.finishReplacements(plan);
             printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
             startPartition(client, replicas, directories);
         } else if (!primaries.isEmpty()) {

@@ -72,6 +72,7 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
     void applyPlan(RecoveryPlan plan, DirectBuffer auditInput) throws IOException {
         List<NodeConfig> remaining =
                 replicas.stream().filter(replica -> !isReplaced(replica, plan)).toList();
+        finishReplacements(plan);
         // Everything that can fail for a foreseeable reason precedes the first move.
         if (!findInterruptedPlan().equals(Optional.of(plan))) {
             for (NodeConfig replica : remaining) {
@@ -80,19 +81,23 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
             for (NodeConfig replica : remaining) {
                 freeName(getKeptDirectory(replica, plan.recoveryNumber()));
                 writePlan(getDirectory(replica).resolve(KEPT_MARKER_NAME), plan);
+                openDirectory(replica).beginReplacement();
             }
         }
         for (NodeConfig replica : remaining) {
-            new DataDirectory(
-                            new FileSystemDisk(getDirectory(replica)),
-                            new FileSystemDisk(dataRoot),
-                            replica.name(),
-                            LogSizes.DEFAULTS)
+            openDirectory(replica)
                     .replaceData(
-                            dataRoot.relativize(getReplacement(replica)).toString(),
-                            dataRoot.relativize(getKeptDirectory(replica, plan.recoveryNumber()))
-                                    .toString());
+                            getName(getReplacement(replica)),
+                            getName(getKeptDirectory(replica, plan.recoveryNumber())));
         }
+    }
+
+    /** Lets the replicas start whose replacement by {@code plan} was interrupted at its last step. */
+    void finishReplacements(RecoveryPlan plan) {
+        replicas.stream()
+                .filter(replica -> isReplaced(replica, plan))
+                .forEach(replica -> openDirectory(replica)
+                        .finishReplacement(getName(getKeptDirectory(replica, plan.recoveryNumber()))));
     }
 
     Path getKeptDirectory(NodeConfig replica, int recoveryNumber) {
@@ -154,6 +159,18 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         }
     }
 
+    private DataDirectory openDirectory(NodeConfig replica) {
+        return new DataDirectory(
+                new FileSystemDisk(getDirectory(replica)),
+                new FileSystemDisk(dataRoot),
+                replica.name(),
+                LogSizes.DEFAULTS);
+    }
+
+    private static String getName(Path path) {
+        return path.getFileName().toString();
+    }
+
     private Path getDirectory(NodeConfig replica) {
         return dataRoot.resolve(replica.name());
     }
@@ -165,20 +182,21 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
     private void prepareReplacement(NodeConfig replica, RecoveryPlan plan, DirectBuffer auditInput) throws IOException {
         Path directory = Files.createDirectories(getDirectory(replica));
         IoUtil.delete(getReplacement(replica).toFile(), false);
-        Files.createDirectory(getReplacement(replica));
+        Disk replacement = new FileSystemDisk(dataRoot).openSubdirectory(getName(getReplacement(replica)));
+        DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
+        DataDirectory.requireRecovery(replacement, plan.recoveryNumber());
         if (replica.name().equals(plan.sourceName())) {
-            copyJournal(directory, getReplacement(replica), plan, auditInput);
+            copyJournal(directory, replacement, plan, auditInput);
         }
         writePlan(getReplacement(replica).resolve(REPLACEMENT_MARKER_NAME), plan);
     }
 
-    private void copyJournal(Path directory, Path target, RecoveryPlan plan, DirectBuffer auditInput)
+    private void copyJournal(Path directory, Disk replacement, RecoveryPlan plan, DirectBuffer auditInput)
             throws IOException {
         if (Files.getFileStore(dataRoot).getUsableSpace() < plan.position()) {
             throw new IOException(dataRoot + " needs " + plan.position() + " free bytes for a copy of the journal");
         }
-        Disk replacement = new FileSystemDisk(target);
-        DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
+
         try (JournalCopier copier = new JournalCopier(replacement, LogSizes.DEFAULTS)) {
             copier.copyEntries(new FileSystemDisk(directory), plan.position());
             copier.appendEntry(

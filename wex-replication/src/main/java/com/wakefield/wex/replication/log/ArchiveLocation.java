@@ -8,6 +8,9 @@ import java.util.Optional;
 
 /** Finds the archive of a data directory, and tells an archive that is not mounted from an empty one. */
 public final class ArchiveLocation {
+    /** Names the data directory that an archive belongs to. */
+    public static final String OWNER_FILE_NAME = "owner.txt";
+
     /**
      * The link that is used instead of {@link SegmentArchiver#DIRECTORY_NAME} if that holds earlier data's segments.
      */
@@ -34,15 +37,15 @@ public final class ArchiveLocation {
         }
     }
 
-    /** Throws if the archive is a broken link, or is empty although it had files, like a bare mount point. */
+    /** Throws if the archive is a broken link, or has lost its owner file, like a bare mount point. */
     public static void requireMounted(Disk disk) {
         requireNoBrokenLink(disk);
         if (disk.exists(USED_MARKER_NAME)
                 && findArchive(disk)
-                        .filter(archive -> archive.listFiles().isEmpty())
+                        .filter(archive -> !archive.exists(OWNER_FILE_NAME))
                         .isPresent()) {
-            throw createError(getName(disk) + " in " + disk + " is empty, but had files; mount the archive, or delete "
-                    + USED_MARKER_NAME + " to copy its segments from the peers");
+            throw createError(getName(disk) + " in " + disk + " has lost its " + OWNER_FILE_NAME
+                    + "; mount the archive, or delete " + USED_MARKER_NAME + " to copy its segments from the peers");
         }
     }
 
@@ -57,17 +60,17 @@ public final class ArchiveLocation {
         }
     }
 
-    /** Records whether the archive has files, for {@link #requireMounted}, which must have just succeeded. */
-    static void recordUse(Disk disk) {
-        Optional<Disk> archive = findArchive(disk);
-        if (disk.exists(USED_MARKER_NAME)) {
-            if (archive.isEmpty()) {
-                disk.delete(USED_MARKER_NAME);
-            }
-        } else if (archive.isPresent() && !archive.get().listFiles().isEmpty()) {
-            disk.open(USED_MARKER_NAME).close();
-            disk.syncDirectory();
+    /** Records whether {@code disk} has an archive with an owner file, for {@link #requireMounted}. */
+    public static void recordUse(Disk disk, boolean used) {
+        if (disk.exists(USED_MARKER_NAME) == used) {
+            return;
         }
+        if (used) {
+            disk.open(USED_MARKER_NAME).close();
+        } else {
+            disk.delete(USED_MARKER_NAME);
+        }
+        disk.syncDirectory();
     }
 
     private static UncheckedIOException createError(String message) {

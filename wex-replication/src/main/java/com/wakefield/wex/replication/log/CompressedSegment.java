@@ -77,12 +77,17 @@ final class CompressedSegment implements AutoCloseable {
         return offset - segmentOffset;
     }
 
-    /** Writes the raw segment to {@code target}, leaving a gap for each damaged block. */
-    void copyIntactBlocks(DiskFile target) {
+    /**
+     * Writes the raw segment to {@code target}, leaving a gap for each damaged block. Returns whether there is none.
+     */
+    boolean copyIntactBlocks(DiskFile target) {
+        boolean complete = true;
         for (int blockNumber = 0; blockNumber < index.getBlockCount(); blockNumber++) {
-            target.write(
-                    ByteBuffer.wrap(block, 0, loadBlock(blockNumber)), (long) blockNumber * BlockIndex.BLOCK_LENGTH);
+            int length = loadBlock(blockNumber);
+            complete &= length > 0;
+            target.write(ByteBuffer.wrap(block, 0, length), (long) blockNumber * BlockIndex.BLOCK_LENGTH);
         }
+        return complete;
     }
 
     @Override

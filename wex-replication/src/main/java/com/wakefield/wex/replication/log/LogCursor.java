@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogCursor {
     private static final long DAMAGE_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
-    private static final int READ_ERROR = -1;
 
     /** Consumes whole, consecutive records. */
     @FunctionalInterface
@@ -104,19 +103,16 @@ public final class LogCursor {
         }
         RecordBuffer destination = loaded;
         nextLoadNs = Long.MAX_VALUE;
-        log.readFiles(files -> destination.load(files, startPosition, limitPosition), READ_ERROR, this::onLoaded);
+        log.readFiles(files -> destination.load(files, startPosition, limitPosition), 0, this::onLoaded);
     }
 
     private void onLoaded(int length) {
-        loadedLength = Math.max(0, length);
+        loadedLength = length;
         nextLoadNs = 0;
         if (length == 0 && position > 0 && position == unverifiedPosition) {
             misaligned = true;
-        } else if (length <= 0) {
-            // A repair has to read the compressed segment too. Its archive may only be unavailable for now.
-            if (length == 0 || !log.getDirectory().mayBeCompressed(position)) {
-                log.reportDamage(position);
-            }
+        } else if (length == 0) {
+            log.reportDamage(position);
             nextLoadNs = loop.getNowNs() + DAMAGE_RETRY_DELAY_NS;
         }
     }

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 
 /** Reads a whole log on the calling thread, and tells damage from its end. The replica may be running. */
 public final class LogVerifier {
+    public static final String SAVED_END_FILE_NAME = "saved-end";
+
     /**
      * The outcome for one log.
      *
@@ -39,10 +41,14 @@ public final class LogVerifier {
                         .isPresent();
     }
 
+    /** Returns the highest position up to which a file on {@code disk} records the journal as synced. */
+    public static long readRecordedEnd(Disk disk) {
+        return Math.max(JournalSyncer.readSyncedEnd(disk).position(), ValueFile.read(disk, SAVED_END_FILE_NAME, 1)[0]);
+    }
+
     /** Verifies checksums and their chain, and passes each entry that starts before {@code limitPosition} on. */
     public static Result verifyJournal(Disk disk, LogSizes sizes, long limitPosition, Consumer<LogRecord> consumer) {
-        long expectedPosition =
-                Math.max(JournalSyncer.readSyncedEnd(disk).position(), findCompressedEnd(disk, LogKind.JOURNAL, sizes));
+        long expectedPosition = Math.max(readRecordedEnd(disk), findCompressedEnd(disk, LogKind.JOURNAL, sizes));
         long entryCount = 0;
         try (JournalReader reader = new JournalReader(disk, sizes)) {
             for (LogRecord entry = reader.readEntry();

@@ -50,6 +50,9 @@ public final class RecordBuffer {
             files.close();
             length = readRecords(files, position, maxLength);
         }
+        if (length == 0) {
+            length = files.readCompressedFirst(position, () -> readRecords(files, position, maxLength));
+        }
         // Without a limit, position can be the end of a journal, where a recycled file holds arbitrary payload bytes.
         if (length > 0 && limitPosition != Long.MAX_VALUE) {
             FormatVersions.checkRecord(getRecord(0));

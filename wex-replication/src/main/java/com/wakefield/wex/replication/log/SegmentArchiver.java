@@ -70,7 +70,7 @@ public final class SegmentArchiver {
     /** Moves the first compressed segment that starts before {@code limitPosition}. Returns whether it moved one. */
     private boolean moveSegment(long limitPosition) {
         ArchiveLocation.requireMounted(directory.getDisk());
-        ArchiveLocation.recordUse(directory.getDisk());
+
         Optional<Disk> archive = directory.findArchive();
         if (archive.isEmpty()) {
 
@@ -84,11 +84,12 @@ public final class SegmentArchiver {
             return false;
         }
         String name = directory.getCompressedName(segmentPosition);
-        directory.getDisk().openReadOnly(name).ifPresent(source -> moveFile(source, name, archive.get()));
+        directory.getDisk().openReadOnly(name).ifPresent(source -> moveFile(source, segmentPosition, archive.get()));
         return true;
     }
 
-    private void moveFile(DiskFile source, String name, Disk archive) {
+    private void moveFile(DiskFile source, long segmentPosition, Disk archive) {
+        String name = directory.getCompressedName(segmentPosition);
         try (source) {
             if (!hasSameContent(source, archive, name)) {
                 copyFile(source, archive, name);
@@ -100,6 +101,11 @@ public final class SegmentArchiver {
             if (local != null && !hasSameContent(local, archive, name)) {
                 throw createCopyError(name, archive);
             }
+        }
+        ArchiveLocation.requireMounted(directory.getDisk());
+        if (directory.getDisk().exists(directory.getVoidMarkerName(segmentPosition))) {
+            directory.getDisk().delete(directory.getVoidMarkerName(segmentPosition));
+            directory.getDisk().syncDirectory();
         }
         directory.getDisk().delete(name);
         LOG.debug("moved {} to the archive", name);

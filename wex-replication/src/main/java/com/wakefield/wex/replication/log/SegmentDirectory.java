@@ -7,7 +7,6 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.IoScheduler;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,6 +40,7 @@ final class SegmentDirectory {
     private final Object creationLock;
     private final Object decompressionLock;
     private final CurrentSegment currentSegment;
+    private boolean scanned;
 
     SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
         this.disk = disk;
@@ -65,6 +65,7 @@ final class SegmentDirectory {
         this.creationLock = directory.creationLock;
         this.decompressionLock = directory.decompressionLock;
         this.currentSegment = directory.currentSegment;
+        this.scanned = directory.scanned;
     }
 
     /** Lists the files, so that later writes at the end of the log need not access the archive. */
@@ -73,6 +74,7 @@ final class SegmentDirectory {
         for (Disk location : directory.getLocations()) {
             directory.listCompressedSegments(location).forEach(directory::recordTransition);
         }
+        directory.scanned = true;
         return directory;
     }
 
@@ -178,6 +180,16 @@ final class SegmentDirectory {
         return compressedEndPosition.get();
     }
 
+    /** Returns the name of the file that hides the archived form of a segment until it is archived again. */
+    String getVoidMarkerName(long segmentPosition) {
+        return getCompressedName(segmentPosition) + ".void";
+    }
+
+    /** Like {@link #mayBeCompressed}, but also for a directory whose files have not been scanned. */
+    boolean mayHaveCompressedForm(long position) {
+        return !scanned || mayBeCompressed(position);
+    }
+
     /** Returns false if the segment that holds {@code position} certainly has no compressed form. */
     boolean mayBeCompressed(long position) {
         return position < compressedEndPosition.get();
@@ -197,7 +209,7 @@ final class SegmentDirectory {
     @Nullable
     CompressedSegment openCompressed(long segmentPosition) {
         CompressedSegment local = openCompressed(disk, segmentPosition);
-        return local != null
+        return local != null || disk.exists(getVoidMarkerName(segmentPosition))
                 ? local
                 : findArchive()
                         .map(archive -> openCompressed(archive, segmentPosition))
@@ -205,26 +217,9 @@ final class SegmentDirectory {
     }
 
     private @Nullable CompressedSegment openCompressed(Disk location, long segmentPosition) {
-        String name = getCompressedName(segmentPosition);
-        DiskFile file = location.openReadOnly(name).orElse(null);
-        try {
-            return file == null ? null : CompressedSegment.open(file, segmentPosition, segmentLength, identity);
-        } catch (UncheckedIOException e) {
-            // Copying all segments of an archive that is only unavailable could fill the data disk.
-            if (!location.equals(disk)) {
-                requireReadableEnd(location, name);
-            }
-            LOG.warn("ignoring a compressed segment: {}", e.getMessage());
-            return null;
-        }
-    }
-
-    private static void requireReadableEnd(Disk location, String name) {
-        try (DiskFile file = location.openReadOnly(name).orElse(null)) {
-            if (file != null) {
-                file.read(ByteBuffer.allocate(1), Math.max(0, file.getSize() - 1));
-            }
-        }
+        return location.openReadOnly(getCompressedName(segmentPosition))
+                .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength, identity))
+                .orElse(null);
     }
 
     /**
@@ -273,19 +268,9 @@ final class SegmentDirectory {
     void truncate(long position) {
         long firstSegmentPosition = getSegmentPosition(position);
         if (mayBeCompressed(position)) {
-            if (position > firstSegmentPosition) {
-                decompressSegment(firstSegmentPosition);
-            }
-            for (Disk location : getLocations()) {
-                listCompressedSegments(location)
-                        .filter(segmentPosition -> segmentPosition >= firstSegmentPosition)
-                        .mapToObj(this::getCompressedName)
-                        .forEach(
-                                location.equals(disk)
-                                        ? disk::delete
-                                        : name -> SegmentArchiver.setAside(location, name));
-                location.syncDirectory();
-            }
+            // The first segment stays unless the raw file certainly has its bytes before position.
+            boolean keepsFirstSegment = position > firstSegmentPosition && !decompressSegment(firstSegmentPosition);
+            removeCompressedSegments(keepsFirstSegment ? firstSegmentPosition + segmentLength : firstSegmentPosition);
             recordTransition(firstSegmentPosition);
         }
         listRawSegments()
@@ -299,27 +284,58 @@ final class SegmentDirectory {
         resetCurrentSegment(position);
     }
 
-    private void decompressSegment(long segmentPosition) {
+    private void removeCompressedSegments(long startPosition) {
+        listCompressedSegments(disk)
+                .filter(position -> position >= startPosition)
+                .mapToObj(this::getCompressedName)
+                .forEach(disk::delete);
+        findArchive()
+                .ifPresent(archive -> listCompressedSegments(archive)
+                        .filter(position -> position >= startPosition)
+                        .forEach(position -> {
+                            try {
+                                SegmentArchiver.setAside(archive, getCompressedName(position));
+                            } catch (UncheckedIOException e) {
+                                LOG.warn("hiding a segment of an archive that cannot be changed: {}", e.getMessage());
+                                disk.open(getVoidMarkerName(position)).close();
+                            }
+                        }));
+        disk.syncDirectory();
+    }
+
+    /** Returns whether the raw file has been created with all bytes of the compressed one. */
+    private boolean decompressSegment(long segmentPosition) {
         synchronized (decompressionLock) {
-            writeRawForm(segmentPosition);
+            return writeRawForm(segmentPosition);
         }
     }
 
-    private void writeRawForm(long segmentPosition) {
-        try (CompressedSegment segment = openCompressed(segmentPosition)) {
+    private @Nullable CompressedSegment openCompressedIfReadable(long segmentPosition) {
+        try {
+            return openCompressed(segmentPosition);
+        } catch (UncheckedIOException e) {
+            LOG.warn("cannot decompress a segment: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private boolean writeRawForm(long segmentPosition) {
+        try (CompressedSegment segment = openCompressedIfReadable(segmentPosition)) {
             if (segment == null || hasRawFile(segmentPosition)) {
-                return;
+                return false;
             }
             LOG.info("decompressing {} to modify it", getCompressedName(segmentPosition));
             String temporaryName = getTemporaryName("decompressing");
             disk.delete(temporaryName);
+            boolean complete;
             try (DiskFile file = openRawFile(temporaryName)) {
-                segment.copyIntactBlocks(file);
+                complete = segment.copyIntactBlocks(file);
                 file.sync();
             }
             disk.rename(temporaryName, getRawName(segmentPosition));
             disk.syncDirectory();
             recordTransition(segmentPosition);
+            return complete;
         }
     }
 

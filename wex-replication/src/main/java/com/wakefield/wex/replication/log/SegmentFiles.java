@@ -7,6 +7,7 @@ import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class SegmentFiles implements AutoCloseable {
     private @Nullable DiskFile rawFile;
     private @Nullable CompressedSegment compressedSegment;
     private boolean writable;
+    private boolean prefersCompressed;
     private long openSegmentPosition = NO_SEGMENT;
     private long transitionCountAtOpen;
     private long linkedSegmentPosition = NO_SEGMENT;
@@ -53,6 +55,24 @@ public final class SegmentFiles implements AutoCloseable {
                 return;
             }
             nextPosition += length;
+        }
+    }
+
+    /**
+     * Runs {@code reader} on the compressed form of each segment that has one, or returns 0 if there is none from
+     * {@code position} on. A raw file can lack records that the compressed one has, as after an interrupted repair.
+     */
+    int readCompressedFirst(long position, IntSupplier reader) {
+        if (!directory.mayHaveCompressedForm(position)) {
+            return 0;
+        }
+        close();
+        prefersCompressed = true;
+        try {
+            return reader.getAsInt();
+        } finally {
+            prefersCompressed = false;
+            close();
         }
     }
 
@@ -112,13 +132,14 @@ public final class SegmentFiles implements AutoCloseable {
     private int readSegment(ByteBuffer destination, long position) {
         if (!isOpen(position)) {
             openRawFile(position);
-            compressedSegment = rawFile == null ? directory.openCompressed(openSegmentPosition) : null;
+            compressedSegment =
+                    rawFile == null || prefersCompressed ? directory.openCompressed(openSegmentPosition) : null;
         }
         int segmentOffset = (int) (position - openSegmentPosition);
-        if (rawFile != null) {
-            return rawFile.read(destination, segmentOffset);
+        if (compressedSegment != null) {
+            return compressedSegment.read(destination, segmentOffset);
         }
-        return compressedSegment == null ? 0 : compressedSegment.read(destination, segmentOffset);
+        return rawFile == null ? 0 : rawFile.read(destination, segmentOffset);
     }
 
     /** Lowers the limit of {@code buffer} to the end of the segment, and returns the previous limit. */

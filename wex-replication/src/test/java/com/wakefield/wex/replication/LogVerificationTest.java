@@ -2,18 +2,20 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damage in raw output segments that no snapshot covers. */
-class OutputVerificationTest {
+/** Damage in raw segments that no snapshot covers. */
+class LogVerificationTest {
     @AutoClose
     private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
 
@@ -41,6 +43,14 @@ class OutputVerificationTest {
                 });
 
         assertThat(backup.findDamagedSubjects()).containsExactly("output log");
+    }
+
+    @Test
+    void shouldFindThatAJournalEndsBeforeItsSavedEnd() {
+        backup.listFiles("journal-.*log").stream().skip(5).forEach(backup.getDisk()::delete);
+        backup.getDisk().delete(JournalSyncer.FILE_NAME);
+
+        assertThat(backup.findDamagedSubjects()).containsExactly("journal");
     }
 
     @ParameterizedTest

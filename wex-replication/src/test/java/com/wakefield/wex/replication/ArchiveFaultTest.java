@@ -1,0 +1,98 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.ArchiveLocation;
+import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica has an archive with most of the day, and no snapshot. */
+class ArchiveFaultTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.NO_SNAPSHOTS);
+
+    private final List<TestReplica> replicas = replicaSet.getReplicas();
+    private final TestReplica backup = replicaSet.getBackups().get(0);
+
+    @BeforeEach
+    void archiveHistory() {
+        replicas.forEach(ArchiveFaultTest::getArchive);
+        replicaSet.saveInputs(400);
+        replicaSet.finishBackgroundWork();
+    }
+
+    @Test
+    void shouldReadAnArchivedSegmentAlthoughAnIncompleteRawOneExists() {
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica ->
+                replica.getDisk().open("journal-0000000000002000.log").close());
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldStartWhileTheArchiveIsReadOnly() {
+        getArchive(backup).setReadOnly(true);
+        backup.crash();
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+        getArchive(backup).setReadOnly(false);
+        replicaSet.assertConvergence();
+        assertThat(backup.listFiles(".*zst.*")).isEmpty();
+    }
+
+    @Test
+    void shouldStartAndFetchTheDayWhileTheArchiveIsUnreadable() {
+        getArchive(backup).setFailingReads(name -> true);
+        backup.crash();
+
+        backup.start();
+
+        replicaSet.assertConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRebuildABackupWhileOnlyThePrimaryCannotReadItsArchive(boolean stalls) {
+        SimulatedDisk archive = getArchive(replicaSet.waitForPrimary());
+        archive.setFailingReads(name -> !stalls);
+        archive.setReadLatencyNs(stalls ? Duration.ofHours(1).toNanos() : 0);
+        backup.crash();
+        backup.getDisk().wipe();
+        getArchive(backup).wipe();
+
+        backup.start();
+
+        replicaSet.waitUntil(backup::isServing);
+        replicaSet.finishBackgroundWork();
+        assertThat(backup.readInputIds(LogKind.JOURNAL)).hasSize(400);
+    }
+
+    @Test
+    void shouldMoveNoSegmentUnderABareMountPoint() {
+        getArchive(backup).open(ArchiveLocation.OWNER_FILE_NAME).close();
+        ArchiveLocation.recordUse(backup.getDisk(), true);
+        getArchive(backup).wipe();
+
+        replicaSet.saveInputs(100);
+
+        replicaSet.assertConvergence();
+        assertThat(getArchive(backup).listFiles()).isEmpty();
+    }
+
+    private static SimulatedDisk getArchive(TestReplica replica) {
+        return replica.getDisk().mountSubdirectory(SegmentArchiver.DIRECTORY_NAME);
+    }
+}
