@@ -287,6 +287,7 @@ final class CommandService {
         return new PartitionStatus(
                 tradingDay,
                 replica.getAppliedPosition(),
+                Recoveries.getRecoveryNumber(replica.getAppliedEpoch()),
                 engine.getMarketStatus(),
                 engine.getRestingOrderCount(),
                 engine.hasUnfinishedMassCancel(),

@@ -47,6 +47,7 @@ public final class MarketOperations {
     public record PartitionStatus(
             int tradingDay,
             long position,
+            int recoveryNumber,
             MarketStatus marketStatus,
             int restingOrderCount,
             boolean canceling,

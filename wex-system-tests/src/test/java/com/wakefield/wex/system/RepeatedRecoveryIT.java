@@ -2,9 +2,12 @@ package com.wakefield.wex.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +49,30 @@ class RepeatedRecoveryIT extends SystemTestBase {
     }
 
     @Test
+    void shouldRefuseARecoveryForAnotherDayThanTheClusters() throws IOException {
+        createCluster(OPTIONS);
+        LocalDate firstDay = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+        copyClusterDirectory("stale");
+        runWex("admin close --dir D");
+        runWex("admin next-day --dir D " + firstDay.plusDays(1));
+        killNodes(findNodes(hasField("kind", "replica")));
+
+        startWex("admin recover-partition --dir stale --partition 0").expectFailure("gateway-0 is on trading day");
+        startWex(RECOVER + " --day " + firstDay).expectFailure("is for another trading day");
+    }
+
+    @Test
+    void shouldExportTheTradesAgainAfterARecoveryHasReplacedThemWithAsManyOthers() {
+        createCluster(OPTIONS);
+        String voidTrades = tradeAndExport();
+        runWex("cluster stop --dir D");
+        IoUtil.delete(workingDirectory.resolve("D/data").toFile(), false);
+        runWex(RECOVER + " --confirm 1:replica-0-0:0");
+
+        assertThat(tradeAndExport()).hasLineCount(2).isNotEqualTo(voidTrades);
+    }
+
+    @Test
     void shouldNotReplaceAReplicaWhileAPeerHasLostItsJournal() {
         createCluster("--partitions 2 " + OPTIONS);
         findNodes(hasField("name", "replica-0-0").or(hasField("name", "replica-0-1")))
@@ -55,6 +82,15 @@ class RepeatedRecoveryIT extends SystemTestBase {
 
         startWex("admin replace --dir D replica-0-1 --new-host 127.0.0.2")
                 .expectFailure("until replica-0-0 has recovered its lost journal");
+    }
+
+    private String tradeAndExport() {
+        runWex("admin open --dir D");
+        runWex(ORDER);
+        runWex("order enter --dir D --session 2 sell 100 ACME 10");
+        runWex("admin close --dir D");
+        return TextFiles.read(
+                workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/trades.csv"));
     }
 
     private String readProposal() {

@@ -96,6 +96,13 @@ public final class AdminClient implements AutoCloseable {
         configClient.useLocalFiles();
     }
 
+    /**
+     * Requires that the command, and every node that answers, is on the local directory's day. None needs to answer.
+     */
+    public void requireLocalDay() {
+        configClient.requireLocalDay();
+    }
+
     public String getOperatorName() {
         return operator.username();
     }

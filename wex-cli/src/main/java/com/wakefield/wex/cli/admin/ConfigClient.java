@@ -76,6 +76,21 @@ final class ConfigClient {
         return version;
     }
 
+    void requireLocalDay() {
+        ConfigOrdinal known = version.files().toOrdinal();
+        ClusterDay localDay = version.config().day();
+        client.callNodes(version.config().nodes(), ConfigOperations.READ, known)
+                .replies()
+                .forEach((node, files) -> {
+                    if (files.toOrdinal().follows(known) && !parseDay(files).equals(localDay)) {
+                        throw new IllegalStateException("nothing has changed, because " + node.name()
+                                + " is on trading day " + parseDay(files).tradingDay() + " and " + path + " on "
+                                + localDay.tradingDay() + "; copy the current files to this host");
+                    }
+                });
+        requireAcceptedDay(localDay);
+    }
+
     void useLocalFiles() {
         isCurrent = true;
     }

@@ -49,7 +49,16 @@ final class TradeExport {
         long tradeCount = statusesByPrimary.values().stream()
                 .mapToLong(PartitionStatus::countTrades)
                 .sum();
-        if (Files.exists(file) && Files.exists(countFile) && TextFiles.readNumber(countFile) == tradeCount) {
+        // A recovery can replace trades with as many others. It always raises its partition's number.
+        Path recoveriesFile = directory.resolve("trades.recoveries");
+        long recoverySum = statusesByPrimary.values().stream()
+                .mapToLong(PartitionStatus::recoveryNumber)
+                .sum();
+        long exportedRecoverySum = Files.exists(recoveriesFile) ? TextFiles.readNumber(recoveriesFile) : 0;
+        if (Files.exists(file)
+                && Files.exists(countFile)
+                && exportedRecoverySum == recoverySum
+                && TextFiles.readNumber(countFile) == tradeCount) {
             return file;
         }
         progress.accept("exporting " + tradeCount + " trades");
@@ -67,6 +76,9 @@ final class TradeExport {
             target.commitAndKeepOldFile().ifPresent(backup -> progress.accept("kept the previous export as " + backup));
         } finally {
             IoUtil.delete(partsDirectory.toFile(), true);
+        }
+        if (recoverySum != exportedRecoverySum) {
+            TextFiles.write(recoveriesFile, recoverySum + "\n");
         }
         TextFiles.write(countFile, tradeCount + "\n");
         return file;

@@ -59,6 +59,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         if (replicas.isEmpty()) {
             throw new IllegalArgumentException("the cluster has no partition " + partition);
         }
+        client.requireLocalDay();
         List<NodeConfig> primaries = new NodeControl(client).findNodes(replicas, state -> state.role() == Role.PRIMARY);
         ReplicaDirectories directories = findLocalDirectories(replicas);
         RecoveryPlan plan = confirmation == null
