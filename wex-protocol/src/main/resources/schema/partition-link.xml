@@ -55,11 +55,11 @@
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">
     <field name="epoch" id="1" type="int64" description="The highest epoch in any ReplicaStatus seen so far."/>
-    <field name="seenEpoch" id="2" type="int64" description="Of the entry that ends at position; 0 at the start."/>
+    <field name="seenEpoch" id="2" type="int64" description="Of the entry that ends at position; 0 if none was seen."/>
     <field name="position" id="3" type="int64"/>
   </sbe:message>
 
-  <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering. -->
+  <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering or cut off. -->
   <sbe:message name="WatchSavedPosition" id="139"/>
 
   <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">

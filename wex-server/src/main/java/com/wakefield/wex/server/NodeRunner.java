@@ -24,6 +24,7 @@ import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskTree;
 import com.wakefield.wex.transport.EndpointRedirects;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -34,6 +35,7 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -186,9 +188,18 @@ final class NodeRunner {
                         matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
             case FIX_GATEWAY -> new FixGatewayNode(loop, disk, createStartConditions(), startConfig, nodeConfig);
-            case PUBLISHER -> new PublisherNode(loop, disk, startConfig, nodeConfig);
+            case PUBLISHER -> new PublisherNode(loop, disk, findEarlierDirectories(), startConfig, nodeConfig);
             case RELAY -> new RelayNode(loop, startConfig, nodeConfig);
         };
+    }
+
+    private List<Disk> findEarlierDirectories() {
+        DiskTree dataRoot = new FileSystemDisk(version.directory().getDataRoot());
+        return dataRoot.listEntries().stream()
+                .filter(name -> name.matches("\\d{8}"))
+                .flatMap(day -> dataRoot.findSubdirectory(day).stream())
+                .flatMap(day -> day.findSubdirectory(nodeConfig.name()).stream())
+                .toList();
     }
 
     private StartConditions createStartConditions() {
