@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
@@ -7,12 +8,15 @@ import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /**
  * Starts the rounds of a node's sessions. Sessions with the same interval are spread evenly over it, so that each one's
  * books are sent right after they are read, and those of one phase share a timer. No timer runs while no book changes.
+ * The accounts that have rounds due take turns, so that none waits for all rounds of another.
  */
 final class RoundScheduler {
     private static final int MIN_PHASE_SPACING_MS = 2;
@@ -30,7 +34,10 @@ final class RoundScheduler {
     private final EventLoop loop;
     private final Map<Schedule, Group> groups = new HashMap<>();
     private final ArrayDeque<Group> idleGroups = new ArrayDeque<>();
-    private final ArrayDeque<Group> dueGroups = new ArrayDeque<>();
+
+    /** Both levels are in the order of their next turn. */
+    private final Map<String, Queue<AccountGroup>> dueGroupsByUsername = new LinkedHashMap<>();
+
     private final Timer roundTimer;
     private long addedSessionCount;
     private long behindUntilNs = Long.MIN_VALUE;
@@ -39,13 +46,14 @@ final class RoundScheduler {
 
     RoundScheduler(EventLoop loop) {
         this.loop = loop;
-        this.roundTimer = loop.createTimer(this::runNextRound);
+        this.roundTimer = loop.createTimer(this::runNextRounds);
     }
 
-    Group addSession(SubscriberSession session, int intervalMs) {
+    AccountGroup addSession(SubscriberSession session, String username, int intervalMs) {
         int phaseCount = Math.max(1, Math.min(MAX_PHASE_COUNT, intervalMs / MIN_PHASE_SPACING_MS));
         long phaseMs = addedSessionCount++ % phaseCount * intervalMs / phaseCount;
-        Group group = groups.computeIfAbsent(new Schedule(intervalMs, phaseMs), Group::new);
+        AccountGroup group = groups.computeIfAbsent(new Schedule(intervalMs, phaseMs), Group::new)
+                .findOrAddAccount(username);
         group.sessions.add(session);
         group.restartUnfinishedRound();
         return group;
@@ -62,39 +70,101 @@ final class RoundScheduler {
         return loop.getNowNs() < behindUntilNs;
     }
 
-    /** Runs one group per event loop iteration, so that a node that is behind still reads new books in between. */
-    private void runNextRound() {
-        if (!dueGroups.isEmpty()) {
-            dueGroups.remove().runRound();
-            roundTimer.schedule(0);
+    /** Bounds the work per event loop iteration, so that a node that is behind still reads new books in between. */
+    private void runNextRounds() {
+        if (dueGroupsByUsername.isEmpty()) {
+            return;
         }
+        int cost = 0;
+        for (int turnCount = dueGroupsByUsername.size(); turnCount > 0 && cost < MAX_COST_PER_ITERATION; turnCount--) {
+            String username = dueGroupsByUsername.keySet().iterator().next();
+            Queue<AccountGroup> dueGroups = requireNonNull(dueGroupsByUsername.remove(username));
+            AccountGroup group = dueGroups.remove();
+            cost += group.runRound();
+            if (group.isOverdue()) {
+                dueGroups.add(group);
+            }
+            if (!dueGroups.isEmpty()) {
+                dueGroupsByUsername.put(username, dueGroups);
+            }
+        }
+        roundTimer.schedule(0);
     }
 
     /** The sessions of one interval and phase. */
-    final class Group {
+    private final class Group {
         private final Schedule schedule;
-        private final List<SubscriberSession> sessions = new ArrayList<>();
+        private final Map<String, AccountGroup> accountsByUsername = new LinkedHashMap<>();
         private final Timer timer = loop.createTimer(this::onDue);
-        private int remainingSessionCount;
-        private int nextSessionIndex;
         private boolean hasNewRound;
-
-        @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
-        private long loadedSum;
 
         private Group(Schedule schedule) {
             this.schedule = schedule;
             idleGroups.add(this);
         }
 
+        private AccountGroup findOrAddAccount(String username) {
+            return accountsByUsername.computeIfAbsent(username, unused -> new AccountGroup(this, username));
+        }
+
+        private void removeAccount(String username) {
+            accountsByUsername.remove(username);
+            if (accountsByUsername.isEmpty()) {
+                timer.cancel();
+                groups.remove(schedule);
+                idleGroups.remove(this);
+            } else {
+                onRoundStart();
+            }
+        }
+
+        private void scheduleRound() {
+            long intervalNs = Math.max(1, MILLISECONDS.toNanos(schedule.intervalMs()));
+            timer.schedule(
+                    intervalNs - Math.floorMod(loop.getNowNs() - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs));
+        }
+
+        private void onDue() {
+            if (!dueGroupsByUsername.isEmpty()) {
+                behindUntilNs = loop.getNowNs() + BEHIND_HOLD_NS;
+            }
+            accountsByUsername.values().forEach(AccountGroup::onDue);
+            hasNewRound = true;
+            if (!roundTimer.isScheduled()) {
+                runNextRounds();
+            }
+        }
+
+        /** From now on, a change needs another round. */
+        private void onRoundStart() {
+            if (hasNewRound) {
+                hasNewRound = false;
+                idleGroups.add(this);
+            }
+        }
+    }
+
+    /** The sessions of one account in a group. */
+    final class AccountGroup {
+        private final Group group;
+        private final String username;
+        private final List<SubscriberSession> sessions = new ArrayList<>();
+        private int remainingSessionCount;
+        private int nextSessionIndex;
+
+        @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+        private long loadedSum;
+
+        private AccountGroup(Group group, String username) {
+            this.group = group;
+            this.username = username;
+        }
+
         void removeSession(SubscriberSession session) {
             sessions.remove(session);
             restartUnfinishedRound();
             if (sessions.isEmpty()) {
-                timer.cancel();
-                groups.remove(schedule);
-                idleGroups.remove(this);
-                dueGroups.remove(this);
+                group.removeAccount(username);
             }
         }
 
@@ -108,33 +178,24 @@ final class RoundScheduler {
             remainingSessionCount = isOverdue() ? sessions.size() : 0;
         }
 
-        private void scheduleRound() {
-            long intervalNs = Math.max(1, MILLISECONDS.toNanos(schedule.intervalMs()));
-            timer.schedule(
-                    intervalNs - Math.floorMod(loop.getNowNs() - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs));
-        }
-
         private void onDue() {
-            if (!dueGroups.isEmpty()) {
-                behindUntilNs = loop.getNowNs() + BEHIND_HOLD_NS;
-            }
             if (!isOverdue()) {
-                dueGroups.add(this);
+                dueGroupsByUsername
+                        .computeIfAbsent(username, unused -> new ArrayDeque<>())
+                        .add(this);
             }
             remainingSessionCount = sessions.size();
-            hasNewRound = true;
-            if (!roundTimer.isScheduled()) {
-                runNextRound();
-            }
         }
 
-        private void runRound() {
-            if (hasNewRound) {
-                hasNewRound = false;
-                idleGroups.add(this);
+        /** Continues the round, and returns the cost of that. */
+        private int runRound() {
+            if (sessions.isEmpty()) {
+                return 0;
             }
+            group.onRoundStart();
             int count = 0;
-            for (int cost = 0; count < remainingSessionCount && cost < MAX_COST_PER_ITERATION; count++) {
+            int cost = 0;
+            for (; count < remainingSessionCount && cost < MAX_COST_PER_ITERATION; count++) {
                 SubscriberSession session = sessions.get((nextSessionIndex + count) % sessions.size());
                 loadedSum += session.loadState();
                 cost += SESSION_COST + session.getSubscriptionCount();
@@ -144,9 +205,7 @@ final class RoundScheduler {
                 nextSessionIndex %= sessions.size();
                 sessions.get(nextSessionIndex++).onRoundDue();
             }
-            if (isOverdue()) {
-                dueGroups.add(this);
-            }
+            return cost;
         }
     }
 }

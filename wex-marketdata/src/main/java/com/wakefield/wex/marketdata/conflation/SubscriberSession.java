@@ -35,7 +35,7 @@ public final class SubscriberSession {
     private final int depth;
     private final boolean defersBacklog;
     private final Timer imageTimer;
-    private final RoundScheduler.Group roundGroup;
+    private final RoundScheduler.AccountGroup roundGroup;
     private final CreditWindow window;
     private final SubscriptionTable subscriptions = new SubscriptionTable();
     private final SubscriptionRequests requests;
@@ -66,7 +66,7 @@ public final class SubscriberSession {
         this.window = new CreditWindow(conflation.intervalMs());
         this.requests = new SubscriptionRequests(conflator, this, sink, reservation);
         this.imageTimer = loop.createTimer(this::continueRound);
-        this.roundGroup = conflator.getScheduler().addSession(this, conflation.intervalMs());
+        this.roundGroup = conflator.getScheduler().addSession(this, reservation.getUsername(), conflation.intervalMs());
     }
 
     public SubscriptionRequests getRequests() {

@@ -41,6 +41,7 @@ class SubscriberSessionTest {
     private final EncodingCache encodings =
             new EncodingCache(conflator.getTopics(), (symbol, book) -> source.encodeBook(symbol));
 
+    private String username = "feed-1";
     private FeedQuotas quotas = conflator.getAccountQuotas();
 
     @ParameterizedTest
@@ -117,6 +118,28 @@ class SubscriberSessionTest {
         updatedReaders.get().get(0).session.close();
         simulation.runFor(Duration.ofMillis(1));
         assertThat(updatedReaders.get()).hasSize(3_000);
+    }
+
+    @Test
+    void shouldNotLetOneAccountsManyIntervalsDelayAnotherAccount() {
+        quotas = conflator.getNodeQuotas();
+        List<Reader> readers = IntStream.range(0, 5_000)
+                .mapToObj(index -> new Reader(SYMBOLS.get(0), 2 + index % 200))
+                .toList();
+        username = "feed-2";
+        Reader other = new Reader(SYMBOLS.get(1));
+        runMillisecond(() -> markChanged(SYMBOLS.get(0)));
+        process.pause();
+        simulation.runFor(Duration.ofMillis(250));
+        process.resume();
+
+        process.execute(() -> markChanged(SYMBOLS.get(1)));
+        simulation.runUntil(() -> other.sentSymbols.size() == 2, Duration.ofSeconds(1));
+
+        assertThat(readers.stream()
+                        .filter(reader -> reader.sentSymbols.size() == 2)
+                        .count())
+                .isLessThan(3_000);
     }
 
     @Test
@@ -207,7 +230,7 @@ class SubscriberSessionTest {
     }
 
     private final class Reader implements UpdateSink {
-        final FeedQuotas.Reservation reservation = quotas.tryReserve("feed-1");
+        final FeedQuotas.Reservation reservation = quotas.tryReserve(username);
         final SubscriberSession session;
         final Set<Long> writeTimesMs = new HashSet<>();
         final List<Long> sentSymbols = new ArrayList<>();
