@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,8 +48,25 @@ class DelayedUpdatesTest {
     }
 
     @Test
-    void shouldWaitLongerWhileTheRelayKeepsResuming() {
+    void shouldLeaveARelayInTimeHoweverOftenItHasPaused() {
+        subscriber = feed.subscribeToAll(0, 1, 250);
+        IntStream.range(0, 5)
+                .forEach(unused -> assertThat(movesAfterSilence(500)).isFalse());
+
+        pauseRelayAfterAnUpdate();
+        feed.tradeFor(100);
+        feed.runFor(700);
+
+        assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
+    void shouldWaitLongerWhileTheRelayKeepsResumingAndAttemptsLosePackets() {
         subscribeAndResumeTwice();
+        Consumer<Boolean> setBlocked = feed.simulation.getNetwork().getLink("subscriber", "relay-1-1")::setBlocked;
+        setBlocked.accept(true);
+        assertThat(movesAfterSilence(950)).isFalse();
+        setBlocked.accept(false);
 
         assertThat(movesAfterSilence(900)).isFalse();
 

@@ -241,6 +241,11 @@ public final class FeedClient implements AutoCloseable {
         }
 
         @Override
+        public void onPacketLoss() {
+            retransmissionAllowance.onPacketLoss();
+        }
+
+        @Override
         public void onResume() {
             retransmissionAllowance.onResume();
             resumeTimer.schedule(RESUME_DELAY_NS);

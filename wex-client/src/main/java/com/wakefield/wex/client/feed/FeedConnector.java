@@ -58,6 +58,9 @@ public final class FeedConnector implements AutoCloseable {
             return 0;
         }
 
+        /** TCP has not connected within a round trip. A paused server does not cause that, since its kernel answers. */
+        default void onPacketLoss() {}
+
         /** The silent connection has input again. */
         default void onResume() {}
 
@@ -198,7 +201,11 @@ public final class FeedConnector implements AutoCloseable {
     }
 
     private void retryUnlessConnected() {
-        if (!ready && candidate != null && candidate.connection.isConnecting() && schedule.tryConsumeFastRetry()) {
+        if (ready || candidate == null || !candidate.connection.isConnecting()) {
+            return;
+        }
+        handler.onPacketLoss();
+        if (schedule.tryConsumeFastRetry()) {
             closeCandidate();
             startOrAbortAttempt();
         }

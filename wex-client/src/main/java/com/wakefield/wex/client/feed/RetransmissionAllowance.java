@@ -19,6 +19,7 @@ final class RetransmissionAllowance {
     private final boolean singleLossCausesSilence;
     private long lossWindowEndNs = Long.MIN_VALUE;
     private int resumeCount;
+    private boolean hasLostPacket;
 
     RetransmissionAllowance(Conflation conflation, FailoverOptions failover) {
         singleLossCausesSilence =
@@ -31,17 +32,31 @@ final class RetransmissionAllowance {
         lossWindowEndNs = nowNs + LOSS_WINDOW_NS;
         if (!isRepeated) {
             resumeCount = 0;
+            hasLostPacket = false;
             return singleLossCausesSilence ? RETRANSMISSION_DELAY_NS : 0;
+        }
+        // A doubled delay misses the catch-up limit, so silences alone do not justify it: the server may have paused.
+        if (!hasLostPacket) {
+            return RETRANSMISSION_DELAY_NS;
         }
         return RETRANSMISSION_DELAY_NS << Math.min(MAX_DOUBLING_COUNT, Math.max(0, resumeCount - 1));
     }
 
-    /** Records that the silent server had not failed. From the second time, each doubles the delay. */
+    /**
+     * Records that the silent server had not failed. From the second time, each doubles the delay after a lost packet.
+     */
     void onResume() {
         resumeCount++;
     }
 
+    void onPacketLoss() {
+        hasLostPacket = true;
+    }
+
+    /** Packet loss is the network's, so its count carries over to another server. */
     void onNewConnection() {
-        resumeCount = 0;
+        if (!hasLostPacket) {
+            resumeCount = 0;
+        }
     }
 }
