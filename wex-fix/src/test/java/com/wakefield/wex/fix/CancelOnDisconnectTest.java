@@ -7,6 +7,7 @@ import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,18 @@ class CancelOnDisconnectTest {
         exchange.getProcesses(exchange.getConfig().getFixGateways(0)).forEach(SimulatedProcess::crash);
 
         assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 5_100L);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 16, message = "time until the cancel")
+    void shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown() {
+        enterOrderWithGracePeriod(1_000);
+
+        exchange.getProcesses(exchange.getConfig().getFixGateways(0)).forEach(SimulatedProcess::crash);
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs()))
+                .as("time until the cancel")
+                .isLessThan(1_100);
     }
 
     private TestInitiator enterOrderWithGracePeriod(int gracePeriodMs) {

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +92,16 @@ class ForgottenOrderTest {
         member.enterOrder("11=B");
         member.sendOrder("11=B|97=Y");
         member.expectMessage("150=I|39=0");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 13, message = "150=\"8\"")
+    void shouldNotExecuteAnUnmarkedRepeatAfterTheShardHasLostItsJournal() {
+        enterOrderAndLoseJournal();
+
+        member.sendOrder("11=A");
+
+        member.expectMessage("150=8");
     }
 
     private void enterOrderAndLoseJournal() {

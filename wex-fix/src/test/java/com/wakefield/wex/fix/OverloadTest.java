@@ -10,6 +10,7 @@ import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -30,8 +31,7 @@ class OverloadTest {
     /** Large enough that a backlog is applied from memory. */
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
-    /** A sync's jitter would add a margin to the limit that these tests measure. */
-    private final TestExchange exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
+    private TestExchange exchange = new TestExchange(LOG_SIZES, Map.of());
 
     @AfterEach
     void closeExchange() {
@@ -67,7 +67,21 @@ class OverloadTest {
     }
 
     @Test
+    @ExpectedFailure(bug = 8, message = "QueuedMicros")
+    void shouldReportTheWholeWaitForBackupsThatSync() {
+        TestInitiator member = exchange.logOn("fix-1");
+
+        sendOrderWhileBackupsPause(member, "11=A");
+
+        assertThat(Integer.parseInt(member.expectMessage("150=0").get(WexTags.QUEUED_MICROS)))
+                .as("QueuedMicros")
+                .isBetween(2_500, 5_000);
+    }
+
+    @Test
     void shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway() {
+        exchange.close();
+        exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
         TestInitiator member = exchange.logOn("fix-1");
         List<SimulatedProcess> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY).stream()
                 .map(exchange::getProcess)

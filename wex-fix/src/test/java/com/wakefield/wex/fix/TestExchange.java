@@ -72,12 +72,13 @@ final class TestExchange implements AutoCloseable {
         List<String> hosts =
                 IntStream.range(0, 11).mapToObj(index -> "host-" + index).toList();
         ClusterSettings settings = SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0");
+        settings = SettingsTable.replaceValue(settings, "snapshot_interval_bytes", "50000");
         for (Map.Entry<String, String> setting : changedSettings.entrySet()) {
             settings = SettingsTable.replaceValue(settings, setting.getKey(), setting.getValue());
         }
         config = new ClusterConfig(
                 TRADING_DAY,
-                SettingsTable.replaceValue(settings, "snapshot_interval_bytes", "50000"),
+                settings,
                 NodePlanner.planNodes(new NodeCounts(2, 2, 0, List.of(), 1), hosts, 9000),
                 List.of(
                         new Listing("ACME", TEN_DOLLARS, 1, 0),

@@ -14,13 +14,16 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.fix.message.WexTags;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.TestCertificate;
 import com.wakefield.wex.transport.Endpoint;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +159,27 @@ class FixIT extends SystemTestBase {
 
         try (QuickFixMember member = logOn("fix-1")) {
             sendBidAndWait(member, "day order", ExecType.NEW);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 2, message = "logons that have timed out")
+    void shouldLogOnWithQuickFixWhileItsFirstEndpointIsFrozen() throws IOException, ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        List<Endpoint> endpoints = new ArrayList<>(loadConfig().getFixEndpoints(findAccount("fix-1")));
+        // As for a frozen process, the kernel completes each connection, and nothing reads it.
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            endpoints.set(0, new Endpoint("127.0.0.1", frozen.getLocalPort()));
+
+            try (QuickFixMember member =
+                    QuickFixMember.startEngine(workingDirectory, findAccount("fix-1"), endpoints, "LogonTimeout=1")) {
+                WexProcess.waitUntil(
+                        "a Logon or three attempts", () -> member.isLoggedOn() || member.getSentLogonCount() > 3);
+
+                assertThat(member.getSentLogonCount() - 1)
+                        .as("logons that have timed out")
+                        .isLessThan(3);
+            }
         }
     }
 

@@ -49,6 +49,12 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     /** Logs on. {@code extraSettings} are lines that override the sample. */
     QuickFixMember(Path directory, Account account, List<Endpoint> endpoints, String... extraSettings)
             throws ConfigError {
+        this(directory, account, endpoints, List.of(extraSettings));
+        WexProcess.waitUntil("logon of " + account.credentials(), session::isLoggedOn);
+    }
+
+    private QuickFixMember(Path directory, Account account, List<Endpoint> endpoints, List<String> extraSettings)
+            throws ConfigError {
         String text = TextFiles.read(SAMPLE_DIRECTORY.resolve("initiator.cfg"))
                 .replace("fix-1", account.credentials().username())
                 .replace("PASSWORD", account.credentials().password())
@@ -70,7 +76,21 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
                 new DefaultMessageFactory());
         initiator.start();
         session = initiator.getManagedSessions().get(0);
-        WexProcess.waitUntil("logon of " + account.credentials(), session::isLoggedOn);
+    }
+
+    /** Like the constructor, but does not wait for the Logon. */
+    static QuickFixMember startEngine(
+            Path directory, Account account, List<Endpoint> endpoints, String... extraSettings) throws ConfigError {
+        return new QuickFixMember(directory, account, endpoints, List.of(extraSettings));
+    }
+
+    boolean isLoggedOn() {
+        return session.isLoggedOn();
+    }
+
+    /** Valid until the first Logon succeeds. */
+    int getSentLogonCount() {
+        return session.getExpectedSenderNum() - 1;
     }
 
     /** Sends a limit order for ACME at $10. While disconnected, the engine stores it for a resend. */

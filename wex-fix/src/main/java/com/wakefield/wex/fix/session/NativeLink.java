@@ -113,6 +113,13 @@ final class NativeLink implements ConnectionHandler {
         server.getInputs().appendLink(account.session(), usedLoginNumber);
     }
 
+    /** Like {@link #logIn} for a connected link, but may be called while an entry is being applied. */
+    void scheduleLogin() {
+        if (connection != null) {
+            retryTimer.schedule(0);
+        }
+    }
+
     /** Call this when the login number is applied. */
     void connect() {
         close();

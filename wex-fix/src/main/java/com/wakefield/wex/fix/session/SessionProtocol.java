@@ -24,6 +24,8 @@ final class SessionProtocol {
 
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(10);
 
+    private static final long MAX_UNREAD_SECONDS = 15;
+
     private final SessionServer server;
     private final EventLoop loop;
     private final ActiveSession session;
@@ -41,6 +43,7 @@ final class SessionProtocol {
     private long logonSeqNum;
     private long logonTimeMs;
     private long arrivalNs;
+    private long lastReadNs;
     private long batchArrivalNs;
     private int batchIndex;
     private boolean loggingOut;
@@ -86,6 +89,7 @@ final class SessionProtocol {
         if (loggingOut) {
             return;
         }
+        restartTimeouts();
         receiveMessage(fields, transport.getArrivalNs());
         if (!queue.isEmpty()) {
             processQueuedMessages();
@@ -296,15 +300,26 @@ final class SessionProtocol {
     }
 
     /**
-     * Runs after each message, and periodically while reading is paused, when the member's silence is not its fault.
+     * Runs after each message, and periodically while reading is paused. Unanswered requests can pause it for as long
+     * as a partition is down, and the member may have failed meanwhile, so its timeouts run on.
      */
     private void updateReading() {
-        heartbeats.onReceive();
-        boolean hasCapacity = server.getInputs().getBacklogBytes() <= InputWriter.MAX_BACKLOG_BYTES
-                && !server.getLimits().exceedsPendingRequestShare(account.session());
+        boolean isJournalFull = server.getInputs().getBacklogBytes() > InputWriter.MAX_BACKLOG_BYTES;
+        if (isJournalFull) {
+            restartTimeouts();
+        }
+        boolean hasCapacity = !isJournalFull && !server.getLimits().exceedsPendingRequestShare(account.session());
+        if (!hasCapacity && loop.getNowNs() - lastReadNs > SECONDS.toNanos(MAX_UNREAD_SECONDS)) {
+            logOut("too many unanswered requests to read a message within " + MAX_UNREAD_SECONDS + " s");
+        }
         transport.setReadEnabled(hasCapacity);
         if (!hasCapacity && !transport.isClosed()) {
             readTimer.schedule(READ_PAUSE_NS);
         }
+    }
+
+    private void restartTimeouts() {
+        lastReadNs = loop.getNowNs();
+        heartbeats.onReceive();
     }
 }

@@ -180,6 +180,14 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         }
     }
 
+    @Override
+    public void onRewind(SessionState session) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.getLink().scheduleLogin();
+        }
+    }
+
     /** Returns the session of {@code account}, as which {@code connection} has authenticated. */
     ActiveSession openSession(Account account, FixConnection connection) {
         unauthenticated.remove(connection);

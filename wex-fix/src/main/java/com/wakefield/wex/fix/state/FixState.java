@@ -64,6 +64,9 @@ public final class FixState implements StateMachine {
 
         /** {@code session} has a new native login number. */
         default void onLoginNumber(SessionState session) {}
+
+        /** {@code session} has rewound a stream, and needs a new native login. */
+        default void onRewind(SessionState session) {}
     }
 
     /** What must not change while a journal is in use. */
@@ -266,6 +269,9 @@ public final class FixState implements StateMachine {
      * that session's message, which has the ClOrdID.
      */
     private void onReport(int receiver, ReportDecoder payload) {
+        if (requireNonNull(findSession(receiver)).awaitsLogin) {
+            return;
+        }
         SessionState source = payload.session() == receiver ? null : findSession(payload.session());
         // The source is behind only if it was created after the drop copy had begun to read it.
         if (source == null
@@ -331,6 +337,7 @@ public final class FixState implements StateMachine {
                 }
             });
         }
+        session.awaitsLogin = false;
         listener.onLoginNumber(session);
     }
 

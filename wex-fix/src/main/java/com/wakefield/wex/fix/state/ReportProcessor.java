@@ -36,14 +36,26 @@ final class ReportProcessor {
     }
 
     void onReport(SessionState session, ReportDecoder report) {
+        long previousSequence = session.getLastSequence(report);
         if (report.reportSequence() != 0 && !tryAdvanceStream(session, report)) {
+            return;
+        }
+        if (report.reportSequence() <= session.rereadEnds.get(report.session(), report.partition())) {
+            restoreOrder(session.getOrders(report.session()), report);
             return;
         }
         // The second answer to a resent cancel finds no pending request, and neither does any report to a drop copy.
         FixRequestInputDecoder pending = session.pendingRequests.find(report.requestId());
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
-            case NOTICE -> onPartitionRecovered(session, report);
+            case NOTICE -> {
+                onPartitionRecovered(session, report);
+                if (session.getIdentity().isDropCopy()
+                        && previousSequence > report.previousOrderId()
+                        && !state.getFormat().isBefore(FixFormat.V4)) {
+                    rewindStream(session, report);
+                }
+            }
             default -> {
                 if (pending != null) {
                     onOtherAnswer(session, report, pending);
@@ -97,16 +109,10 @@ final class ReportProcessor {
 
     private void onEvent(SessionState session, ReportDecoder report, @Nullable FixRequestInputDecoder pending) {
         OrderTable orders = session.getOrders(report.session());
-        Order order = orders.findByFirstOrderId(report.firstOrderId());
-        boolean precedesJournal = order == null
+        Order order = findOrAddOrder(orders, report);
+        boolean precedesJournal = order.read().clOrdId(0) == 0
                 && report.reportType() == ReportType.ACCEPTED
                 && !session.getIdentity().isDropCopy();
-        if (order == null) {
-            order = addForeignOrder(orders, report);
-        }
-        if (report.reportType() == ReportType.ACCEPTED) {
-            orders.setAcceptanceSequence(order, report.reportSequence());
-        }
         FixOrderMessageEncoder message = outbox.startOrderMessage(
                         FIX44MsgTypes.ExecutionReport, applyEvent(order, report))
                 .transactNs(report.timestampNs())
@@ -159,6 +165,40 @@ final class ReportProcessor {
                     lastIndex.set(sendEvent(session, order, false));
                 });
         session.events.addNotice(notice.partition(), notice.reportSequence(), newsIndex, lastIndex.get());
+    }
+
+    /** Void reports may have closed orders that the drop copy no longer holds, so it reads the surviving ones again. */
+    private void rewindStream(SessionState dropCopy, ReportDecoder notice) {
+        OrderTable orders = dropCopy.getOrders(notice.session());
+        orders.forEachOpenOrderAcceptedAfter(notice.partition(), 0, orders::retainClosedOrder);
+        dropCopy.streamPositions.set(notice.session(), notice.partition(), 0);
+        dropCopy.rereadEnds.set(notice.session(), notice.partition(), notice.reportSequence());
+        dropCopy.awaitsLogin = true;
+        state.getListener().onRewind(dropCopy);
+    }
+
+    private void restoreOrder(OrderTable orders, ReportDecoder report) {
+        switch (report.reportType()) {
+            case ACCEPTED, REPLACED, CANCELED, FILLED -> {
+                Order order = findOrAddOrder(orders, report);
+                applyEvent(order, report);
+                if (!order.isOpen()) {
+                    orders.retainClosedOrder(order);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private Order findOrAddOrder(OrderTable orders, ReportDecoder event) {
+        Order order = orders.findByFirstOrderId(event.firstOrderId());
+        if (order == null) {
+            order = addForeignOrder(orders, event);
+        }
+        if (event.reportType() == ReportType.ACCEPTED) {
+            orders.setAcceptanceSequence(order, event.reportSequence());
+        }
+        return order;
     }
 
     /** Completes the started execution report with {@code order}, sends it, and returns its index. */
@@ -240,13 +280,21 @@ final class ReportProcessor {
     }
 
     /** Adds an order that did not enter through this session, which is normal for a drop copy. */
-    private static Order addForeignOrder(OrderTable orders, ReportDecoder report) {
+    private Order addForeignOrder(OrderTable orders, ReportDecoder report) {
         Order order = orders.addOrder(report.firstOrderId());
         order.update()
                 .session(report.session())
                 .symbol(report.symbol())
                 .side((byte) (report.side() == Side.BUY ? SideValues.Buy : SideValues.Sell))
                 .status((byte) OrdStatusValues.PendingNew);
+        if (!state.getFormat().isBefore(FixFormat.V4)) {
+            // The first report is no acceptance if a recovery has reopened an order that a trading session no longer
+            // holds.
+            order.update()
+                    .firstExchangeOrderId(report.exchangeOrderId())
+                    .quantity(report.quantity())
+                    .price(report.price());
+        }
         return order;
     }
 

@@ -24,6 +24,9 @@ public final class SessionState {
     final SideIndex sideIndex = new SideIndex();
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
+    /** The recovery notices up to which a drop copy reads its streams again, only to restore their orders. */
+    final StreamPositions rereadEnds = new StreamPositions();
+
     long nextInboundSeqNum = 1;
     long unrecordedAliasCount;
     long ownExecIdCount;
@@ -37,6 +40,8 @@ public final class SessionState {
     boolean hasLostHistory;
     /** Whether a login has replayed the streams of all partitions. */
     boolean hasReplayedDay;
+    /** Whether a stream has been rewound since the newest login, whose reports are therefore ignored. */
+    boolean awaitsLogin;
 
     private final Arena arena;
     private final long hashSeed;
@@ -160,13 +165,9 @@ public final class SessionState {
         usedClOrdIds.writeTo(output);
         pendingRequests.writeTo(output);
         messageStore.writeTo(output);
-        List<StreamPosition> positions = streamPositions.toList();
-        output.writeInt(positions.size());
-        for (StreamPosition position : positions) {
-            output.writeInt(position.session());
-            output.writeInt(position.partition());
-            output.writeLong(position.lastReportSequence());
-        }
+        writePositions(streamPositions, output);
+        writePositions(rereadEnds, output);
+        output.writeBoolean(awaitsLogin);
         output.writeInt(ordersBySession.size());
         for (int session : ordersBySession.keySet()) {
             output.writeInt(session);
@@ -192,9 +193,9 @@ public final class SessionState {
         usedClOrdIds.readFrom(input);
         pendingRequests.readFrom(input);
         messageStore.readFrom(input);
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            streamPositions.set(input.readInt(), input.readInt(), input.readLong());
-        }
+        readPositions(input, streamPositions);
+        readPositions(input, rereadEnds);
+        awaitsLogin = input.readBoolean();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getOrders(input.readInt()).readFrom(input);
         }
@@ -207,5 +208,21 @@ public final class SessionState {
         refusedClOrdIds.readFrom(input);
         events.readFrom(input);
         sideCancels.readFrom(input);
+    }
+
+    private static void writePositions(StreamPositions source, DataOutput output) throws IOException {
+        List<StreamPosition> positions = source.toList();
+        output.writeInt(positions.size());
+        for (StreamPosition position : positions) {
+            output.writeInt(position.session());
+            output.writeInt(position.partition());
+            output.writeLong(position.lastReportSequence());
+        }
+    }
+
+    private static void readPositions(DataInput input, StreamPositions destination) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            destination.set(input.readInt(), input.readInt(), input.readLong());
+        }
     }
 }

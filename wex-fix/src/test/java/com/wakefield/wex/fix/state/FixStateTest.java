@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
+import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
@@ -62,6 +64,11 @@ class FixStateTest {
         applyReport(1, ReportType.ACCEPTED, 7, 100);
         applyReport(2, ReportType.ACCEPTED, 8, 100);
 
+        applyReport(1_002, ReportType.NOTICE, 0, 0);
+        // The drop copy logs in again, and reads the stream from its start.
+        applyInput(Frame.encodeForVersion(
+                new FixLinkInputEncoder(), ProtocolVersion.CURRENT, link -> link.session(DROP_COPY_SESSION)));
+        applyReport(1, ReportType.ACCEPTED, 7, 100);
         applyReport(1_002, ReportType.NOTICE, 0, 0);
         applyReport(1_003, ReportType.CANCELED, 7, 0);
 

@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
+import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A recovered partition has lost the acceptance of a FIX session's order. */
+/** A recovered partition has lost reports that a drop copy has had. */
 class RecoveryNoticeTest {
     private static final int TRADER = 1;
     private static final int DROP_COPY = 2;
@@ -59,5 +64,49 @@ class RecoveryNoticeTest {
                             news -> assertThat(news).contains("after ExecID 1-0-0 are void"),
                             cancel -> assertThat(cancel).contains("\00117=1-G-1\001150=4\001"));
         }
+    }
+
+    @Test
+    void shouldDescribeANativeOrderWhoseLastFillIsVoid() throws IOException {
+        shard.applyInput(Frame.encodeForVersion(
+                new FixAccountInputEncoder(),
+                ProtocolVersion.CURRENT,
+                account -> account.session(DROP_COPY).dropCopy(BooleanType.TRUE)));
+        applyNativeReport(1, ReportType.ACCEPTED, 100, 100);
+        applyNativeReport(2, ReportType.FILLED, 30, 70);
+        applyNativeReport(3, ReportType.FILLED, 70, 0);
+
+        for (int loginCount = 0; loginCount < 2; loginCount++) {
+            shard.restoreSnapshot(shard.writeSnapshot());
+            shard.applyInput(Frame.encodeForVersion(
+                    new FixLinkInputEncoder(), ProtocolVersion.CURRENT, link -> link.session(DROP_COPY)));
+            applyNativeReport(1, ReportType.ACCEPTED, 100, 100);
+            applyNativeReport(2, ReportType.FILLED, 30, 70);
+            applyNativeReport(1_003, ReportType.NOTICE, 0, 0);
+            applyNativeReport(1_004, ReportType.CANCELED, 70, 0);
+        }
+
+        assertThat(shard.formatMessages(DROP_COPY, 5).map(message -> message.replace('\001', '|')))
+                .satisfiesExactly(
+                        news -> assertThat(news).contains("after ExecID 1-0-2 are void"),
+                        cancel -> assertThat(cancel)
+                                .contains("|150=4|", "|37=1000|", "|38=100|", "|40=2|44=10.00|", "|14=30|"));
+    }
+
+    /** In a notice, {@code previousOrderId} says that report 2 is the last to survive. */
+    private void applyNativeReport(long reportSequence, ReportType type, int quantity, int leavesQuantity) {
+        shard.applyReport(
+                DROP_COPY,
+                report -> report.reportType(type)
+                        .session(TRADER)
+                        .reportSequence(reportSequence)
+                        .symbolSequence(reportSequence)
+                        .symbol(Symbols.encode("ACME"))
+                        .firstOrderId(7)
+                        .exchangeOrderId(1_000)
+                        .previousOrderId(2)
+                        .price(Prices.parse("10"))
+                        .quantity(quantity)
+                        .leavesQuantity(leavesQuantity));
     }
 }
