@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
@@ -96,23 +95,25 @@ class MemoryLimitTest {
                 exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
         exchange.waitUntil(session::isLoggedIn);
         long symbol = Symbols.encode("ZETA");
-        SimulatedNetwork network = exchange.getSimulation().getNetwork();
-        for (NodeConfig backup : exchange.getFixGateways(Node.Role.BACKUP)) {
-            network.getLink(backup.host(), exchange.getFixPrimary().host()).setLatencyNs(MILLISECONDS.toNanos(40));
-        }
         // In each round, the last orders are reported when the burst has been applied, and its cancels have not.
         int orderId = 0;
         while (orderId < 10 * MAX_REQUEST_COUNT && !dropCopy.getConnection().isClosed()) {
+            blockReplication(false, true);
             for (int count = 0; count < 100; count++) {
                 session.enter(++orderId, symbol, Side.BUY, 1, Prices.parse("1"), TimeInForce.DAY);
             }
             exchange.runForMs(20);
+            blockReplication(true, true);
             session.massCancel(++orderId, symbol);
-            exchange.runForMs(30);
-            for (int count = 0; count < 10; count++) {
+            exchange.runForMs(20);
+            blockReplication(true, false);
+            exchange.runForMs(300);
+            for (int count = 0; count < 20; count++) {
                 session.enter(++orderId, Symbols.encode("ACME"), Side.BUY, 1, Prices.parse("1"), TimeInForce.DAY);
             }
-            exchange.runForMs(100);
+            exchange.runForMs(20);
+            blockReplication(false, false);
+            exchange.runForMs(600);
         }
         assertThat(dropCopy.getConnection().isClosed()).isTrue();
         session.massCancel(Symbols.ALL);
@@ -126,6 +127,15 @@ class MemoryLimitTest {
 
         assertThat(exchange.getFixState("fix-drop-copy-1").getMessageStore().getNextSeqNum())
                 .isGreaterThan(nextSeqNum + 100);
+    }
+
+    private void blockReplication(boolean blocksEntries, boolean blocksAcks) {
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        String primaryHost = exchange.getFixPrimary().host();
+        for (NodeConfig backup : exchange.getFixGateways(Node.Role.BACKUP)) {
+            network.getLink(primaryHost, backup.host()).setBlocked(blocksEntries);
+            network.getLink(backup.host(), primaryHost).setBlocked(blocksAcks);
+        }
     }
 
     private double getStateBytes() {

@@ -70,6 +70,14 @@ class OverloadTest {
     @ExpectedFailure(bug = 8, message = "QueuedMicros")
     void shouldReportTheWholeWaitForBackupsThatSync() {
         TestInitiator member = exchange.logOn("fix-1");
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(500_000));
+        for (int index = 0; index < 20; index++) {
+            sendOrderWhileBackupsPause(member, "11=" + index);
+            member.expectMessage("35=8");
+            exchange.runForMs(100);
+        }
 
         sendOrderWhileBackupsPause(member, "11=A");
 
@@ -83,6 +91,8 @@ class OverloadTest {
         exchange.close();
         exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
         TestInitiator member = exchange.logOn("fix-1");
+        // The jitter margin starts large, and needs samples to converge.
+        IntStream.range(0, 50).forEach(index -> member.enterOrder("11=" + index));
         List<SimulatedProcess> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY).stream()
                 .map(exchange::getProcess)
                 .toList();
