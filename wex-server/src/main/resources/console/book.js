@@ -46,11 +46,25 @@ export class BookPanel {
   createContent(cluster) {
     const event = this.#event;
     if (event?.type !== "book") {
-      return [createElement("p", { class: "muted" }, event?.message ?? "Waiting for a relay")];
+      return [createElement("p", { class: "muted" }, event?.message ?? explainMissingBook(cluster))];
     }
     const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(event.symbol)) ?? -1;
     return [createHeading(event, partition), createLadder(event), createTradeTable(this.#tradeRows)];
   }
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {string}
+ */
+function explainMissingBook(cluster) {
+  const partitions = cluster
+    .getGroups("publisher")
+    .filter((nodes) => cluster.isComplete() && !nodes.some((node) => node.isReady()))
+    .map((nodes) => nodes[0]?.config.group);
+  return partitions.length === 0
+    ? "Waiting for a relay"
+    : `No book: there is no current publisher of partition ${partitions.join(", ")}`;
 }
 
 /**

@@ -13,6 +13,9 @@ export class ClusterNode {
   downCause = "";
   window = new SampleWindow();
   #dayEvents;
+  #isRunning = false;
+  /** @type {DayEvent | undefined} the node's last lifecycle event when it was last reported as down */
+  #lifecycleEventWhenDown;
 
   /**
    * @param {NodeConfig} config
@@ -27,6 +30,8 @@ export class ClusterNode {
   applyEvent(event) {
     this.sample = event.type === "sample" ? event : undefined;
     this.downCause = event.type === "down" ? event.cause : "";
+    this.#isRunning = event.type === "sample" || event.running;
+    this.#lifecycleEventWhenDown = this.#dayEvents.findLifecycleEvent(event.name);
     if (event.type === "sample" && (this.config.kind === "gateway" || this.config.kind === "fix-gateway")) {
       this.window.addSample(event, getNowMs());
     }
@@ -35,7 +40,7 @@ export class ClusterNode {
   /** @returns {string} the role of a ready node, one of the planned states, "recovering", "unready", "down" or "unknown" */
   getState() {
     if (this.sample === undefined) {
-      return this.downCause === "" ? "unknown" : this.#dayEvents.explainAbsence(this.config.name);
+      return this.downCause === "" ? "unknown" : this.#explainAbsence();
     }
     if (this.sample.ready) {
       return this.sample.role;
@@ -44,6 +49,13 @@ export class ClusterNode {
       return "drained";
     }
     return this.sample.role === "recovering" ? "recovering" : "unready";
+  }
+
+  /** @returns {string} the state of a node that has been reported as down. Its start is known before its first sample. */
+  #explainAbsence() {
+    const event = this.#dayEvents.findLifecycleEvent(this.config.name);
+    const hasStarted = event?.kind === "start" && (this.#isRunning || event !== this.#lifecycleEventWhenDown);
+    return hasStarted ? "recovering" : this.#dayEvents.explainAbsence(this.config.name, this.#isRunning);
   }
 
   /** @returns {boolean} */

@@ -86,6 +86,16 @@ export class Cluster {
     return [this.getNodes("publisher"), ...this.getGroups("relay")].filter((nodes) => nodes.length > 0);
   }
 
+  /** @returns {boolean} whether subscribers have stale books. Staleness is sampled per update, so it misses those. */
+  hasStaleBooks() {
+    const edgeNodes = this.getFeedTiers().at(-1) ?? [];
+    const unreadyNodes = edgeNodes.filter((node) => !node.isReady() && node.getState() !== "unknown");
+    return (
+      unreadyNodes.some((node) => node.getValue("feed_subscribers") && !node.isInMaintenance()) ||
+      (unreadyNodes.length > 0 && unreadyNodes.length === edgeNodes.length)
+    );
+  }
+
   /** @returns {string[]} sorted */
   getHaltedSymbols() {
     return this.partitions.flatMap((partition) => partition.getStateLabels("symbol_halted")).sort();

@@ -2,7 +2,7 @@ import { formatTime, getNowMs } from "./clock.js";
 import { createElement } from "./dom.js";
 
 /** The events after which a node runs, drains, or does not run. */
-const LIFECYCLE_KINDS = new Set(["start", "drain", "stop"]);
+const LIFECYCLE_KINDS = new Set(["start", "drain", "stop", "down"]);
 const NEW_PRIMARY_KINDS = new Set(["failover", "handover", "cold-election"]);
 /** How long after a day's first event a node without an event, or a set without a primary, counts as starting. */
 const START_OF_DAY_MS = 30_000;
@@ -38,7 +38,7 @@ export class DayEvents {
 
   /**
    * @param {string} node
-   * @returns {DayEvent | undefined} the node's last start, drain or stop
+   * @returns {DayEvent | undefined} the node's last start, drain, stop or failure
    */
   findLifecycleEvent(node) {
     return this.#lifecycleEventsByNode.get(node);
@@ -46,12 +46,13 @@ export class DayEvents {
 
   /**
    * @param {string} node
+   * @param {boolean} isRunning whether its process runs
    * @returns {"stopped" | "starting" | "down"} the state of a node that does not answer
    */
-  explainAbsence(node) {
+  explainAbsence(node, isRunning) {
     const event = this.findLifecycleEvent(node);
     if (event === undefined) {
-      return this.isStartOfDay() ? "starting" : "down";
+      return isRunning && this.isStartOfDay() ? "starting" : "down";
     }
     return event.kind === "stop" ? "stopped" : "down";
   }

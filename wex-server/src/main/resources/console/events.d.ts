@@ -53,6 +53,8 @@ interface DownEvent {
   type: "down";
   name: string;
   cause: string;
+  /** Whether the node's process is known to run. */
+  running: boolean;
 }
 
 /** An entry of the day's history. The stream sends them in any order. */

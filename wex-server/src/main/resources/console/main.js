@@ -3,7 +3,7 @@
 import { BookPanel } from "./book.js";
 import { getNowMs, setTimeZone, synchronizeClock } from "./clock.js";
 import { Cluster } from "./cluster.js";
-import { createConnectionWarning } from "./connection-warning.js";
+import { createConnectionWarning, findOtherConsoles } from "./connection-warning.js";
 import { getContentWidth, getElement, renderContent } from "./dom.js";
 import { createGateways, createReplicaSets } from "./order-path.js";
 import { createCharts, createFigures, extendHistory } from "./overview.js";
@@ -102,8 +102,17 @@ function setDisconnected(disconnected) {
   if (disconnected !== isDisconnected) {
     isDisconnected = disconnected;
     document.body.classList.toggle("disconnected", disconnected);
-    renderContent("connection", disconnected ? [createConnectionWarning(cluster, serverName, lastEventMs)] : []);
+    renderConnectionWarning([]);
   }
+  if (disconnected) {
+    findOtherConsoles(cluster, serverName).then(renderConnectionWarning);
+  }
+}
+
+/** @param {NodeConfig[]} otherConsoles */
+function renderConnectionWarning(otherConsoles) {
+  const warning = createConnectionWarning(cluster, serverName, lastEventMs, otherConsoles);
+  renderContent("connection", isDisconnected ? [warning] : []);
 }
 
 /** Drawing a large cluster is slow, so it happens once per tick and after a node's state changes, not per sample. */

@@ -124,10 +124,12 @@ function createSymbolList(symbols) {
 function createReplica(replica, index, primary) {
   const state = replica.getState() === "primary" && replica !== primary ? "superseded" : replica.getState();
   const stage = replica.config.kind === "replica" ? "match" : "replication";
+  // A replica that is not ready may have lost what it had at its last heartbeat.
+  const lagLabel = replica.isReady() ? "lag" : "lag ≥";
   const detail =
     replica === primary
       ? `${stage === "match" ? "match" : "save"} ${formatDuration(replica.getLatencyUs(stage, "p99_us"))}`
-      : `lag ${formatBytes(primary?.getValue("backup_lag_bytes", index))}`;
+      : `${lagLabel} ${formatBytes(primary?.getValue("backup_lag_bytes", index))}`;
   return createElement(
     "div",
     { class: `replica ${state}`, title: formatTooltip(replica) },

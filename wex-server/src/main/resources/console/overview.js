@@ -38,13 +38,17 @@ export function createFigures(cluster) {
   return [
     createFigure("Order messages/s", formatCount(current.requestRate), "enter, replace, cancel"),
     createFigure("Busy replies", formatShare(busyShare), `${formatCount(recent.busyRate)}/s, ${windowText}`),
-    createFigure("Order latency p99", formatDuration(recent.orderP99Us), `all answers, ${windowText}`),
-    createFigure("Feed staleness p99", formatDuration(current.feedP99Us), "worst relay"),
+    createFigure("Order latency p99", formatDuration(recent.orderP99Us), `not busy, ${windowText}`),
+    createFigure(
+      "Feed staleness p99",
+      cluster.hasStaleBooks() ? "stale" : formatDuration(current.feedP99Us),
+      "worst relay",
+    ),
     createFigure("Trades today", formatCount(sumMetric(allPublishers, "day_trades")), ""),
     createFigure("Resting orders", formatCount(sumMetric(allPublishers, "resting_orders")), ""),
     createFigure(
       "Member connections",
-      formatCount(sumMetric(cluster.getNodes("gateway"), "member_connections")),
+      formatCount(sumValues([sumMetric(cluster.getNodes("gateway"), "member_connections"), fixSessionCount])),
       cluster.fixShards.length > 0 ? `FIX sessions: ${formatCount(fixSessionCount)}` : "",
     ),
     createFigure("Subscribers", formatCount(sumMetric(cluster.getNodes("publisher", "relay"), "feed_subscribers")), ""),
@@ -98,7 +102,7 @@ function createFigure(label, value, detail) {
 function computeTotals(cluster, windowMs) {
   const range = getLatestRange(windowMs);
   const gateways = cluster.getNodes("gateway");
-  const edgeNodes = cluster.getFeedTiers().at(-1) ?? [];
+  const edgeNodes = cluster.hasStaleBooks() ? [] : (cluster.getFeedTiers().at(-1) ?? []);
   // An order that a FIX gateway refuses reaches no gateway.
   const fixBusyRate = sumRates(cluster.getNodes("fix-gateway"), "fix_local_busy_replies", "", range);
   const busyRates = cluster.partitions.map((partition) => sumRates(gateways, "busy_replies", partition.index, range));

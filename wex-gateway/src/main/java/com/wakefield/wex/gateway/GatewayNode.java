@@ -87,7 +87,10 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public void collectMetrics(MetricSink sink) {
-        sink.addGauge("member_connections", "The connections of members and drop copies.", connections.getCount());
+        sink.addGauge(
+                "member_connections",
+                "The connections of native members and drop copies.",
+                connections.getNativeCount());
         requestMeter.collectMetrics(sink);
         partitions.forEach(partition -> partition.collectMetrics(sink));
     }

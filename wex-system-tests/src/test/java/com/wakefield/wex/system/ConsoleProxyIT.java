@@ -1,6 +1,5 @@
 package com.wakefield.wex.system;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,25 +11,14 @@ import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
-import quickfix.Message;
 import quickfix.field.ClOrdID;
-import quickfix.field.EncryptMethod;
-import quickfix.field.HeartBtInt;
-import quickfix.field.MsgSeqNum;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
-import quickfix.field.Password;
-import quickfix.field.SenderCompID;
-import quickfix.field.SendingTime;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
-import quickfix.field.TargetCompID;
 import quickfix.field.TransactTime;
-import quickfix.fix44.Logon;
 import quickfix.fix44.NewOrderSingle;
 
 /** The market in the console of a cluster on three hosts with TLS, behind nginx with a path prefix. */
@@ -168,9 +156,7 @@ class ConsoleProxyIT extends ConsoleTestBase {
         Account account = loadClusterConfig().getAccounts(AccessProtocol.FIX).get(0);
         Endpoint endpoint = loadClusterConfig().getFixEndpoints(account).get(0);
         try (Socket member = new Socket(endpoint.host(), endpoint.port())) {
-            Logon logon = new Logon(new EncryptMethod(0), new HeartBtInt(300));
-            logon.set(new Password(account.credentials().password()));
-            sendFixMessage(member, account, 1, logon);
+            sendFixLogon(member, account);
             browser.waitForText("#figures", "FIX sessions: 1");
 
             killNode("gateway-0");
@@ -188,14 +174,5 @@ class ConsoleProxyIT extends ConsoleTestBase {
         browser.waitForText("#partition-0.unavailable", "4 symbols: .*ZETA");
         browser.waitForText("#halted-symbols", "^ZETA$");
         browser.saveScreenshots("outage");
-    }
-
-    private static void sendFixMessage(Socket socket, Account account, int sequenceNumber, Message message)
-            throws IOException {
-        message.getHeader().setField(new SenderCompID(account.credentials().username()));
-        message.getHeader().setField(new TargetCompID("WEX"));
-        message.getHeader().setField(new MsgSeqNum(sequenceNumber));
-        message.getHeader().setField(new SendingTime(LocalDateTime.now(ZoneOffset.UTC)));
-        socket.getOutputStream().write(message.toString().getBytes(US_ASCII));
     }
 }

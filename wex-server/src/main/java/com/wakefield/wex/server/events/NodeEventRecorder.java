@@ -32,7 +32,7 @@ public final class NodeEventRecorder implements EventRecorder {
                 store.findLastLiveness(nodeName)
                         .map(last -> last.hasKind(Kind.STOP) ? "a planned stop" : "a failure")
                         .map(cause -> "has started again after " + cause)
-                        .orElse("has started the trading day"));
+                        .orElse("has started"));
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -26,10 +27,9 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.ReadTimeoutException;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose operation fails.
 public final class EventStreamClient implements AutoCloseable {
     private static final int SILENCE_TIMEOUT_MS = 3_000;
+    private static final int SILENCE_CHECK_INTERVAL_MS = 250;
     private static final long RECONNECT_DELAY_MS = 500;
     private static final int MAX_EVENT_BYTES = 1 << 20;
     private static final DescriptorBudget.Share DESCRIPTORS = DescriptorBudget.PROCESS.createShare();
@@ -108,11 +109,11 @@ public final class EventStreamClient implements AutoCloseable {
                 .group(executor)
                 .channel(NioSocketChannel.class)
                 .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, SILENCE_TIMEOUT_MS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel created) {
-                        created.pipeline().addLast(new ReadTimeoutHandler(SILENCE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+                        created.pipeline().addLast(new SilenceDetector(reader));
                         access.getSslContext()
                                 .ifPresent(context -> created.pipeline().addLast(createSslHandler(context)));
                         created.pipeline()
@@ -144,6 +145,40 @@ public final class EventStreamClient implements AutoCloseable {
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         engine.setSSLParameters(parameters);
         return new SslHandler(engine);
+    }
+
+    /** Counts checks without input instead of time, so that a pause of this process is not the other node's silence. */
+    private static final class SilenceDetector extends ChannelInboundHandlerAdapter {
+        private final EventReader reader;
+        private int silentCheckCount;
+
+        SilenceDetector(EventReader reader) {
+            this.reader = reader;
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            Future<?> checks = context.executor()
+                    .scheduleWithFixedDelay(
+                            () -> checkSilence(context),
+                            SILENCE_CHECK_INTERVAL_MS,
+                            SILENCE_CHECK_INTERVAL_MS,
+                            TimeUnit.MILLISECONDS);
+            context.channel().closeFuture().addListener(future -> checks.cancel(false));
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            silentCheckCount = 0;
+            context.fireChannelRead(message);
+        }
+
+        private void checkSilence(ChannelHandlerContext context) {
+            if (++silentCheckCount * SILENCE_CHECK_INTERVAL_MS >= SILENCE_TIMEOUT_MS) {
+                reader.failOnce("silent for " + SILENCE_TIMEOUT_MS + " ms", SILENCE_TIMEOUT_MS);
+                context.close();
+            }
+        }
     }
 
     /** Sends the request, and passes on the bytes of the response's body. */
@@ -183,11 +218,7 @@ public final class EventStreamClient implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            if (failure instanceof ReadTimeoutException) {
-                failOnce("silent for " + SILENCE_TIMEOUT_MS + " ms", SILENCE_TIMEOUT_MS);
-            } else {
-                failOnce(HttpServer.describeFailure(failure), 0);
-            }
+            failOnce(HttpServer.describeFailure(failure), 0);
             context.close();
         }
 

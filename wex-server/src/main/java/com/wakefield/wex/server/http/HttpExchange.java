@@ -27,7 +27,8 @@ public final class HttpExchange {
             .set("Connection", "close")
             .set("Cache-Control", "no-store")
             .set("X-Content-Type-Options", "nosniff")
-            .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+            // A page that has lost its server loads the other consoles' icons, to find those that answer.
+            .set("Content-Security-Policy", "default-src 'self'; img-src *; frame-ancestors 'none'");
 
     HttpExchange(Channel channel, HttpRequest request, Runnable onStreamOpen) {
         this.channel = channel;
