@@ -36,6 +36,9 @@ final class SessionConnection implements ConnectionHandler {
     /** How soon the listener hears of an order that became stale while the session was not logged in. */
     private static final long STALE_ORDER_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
+    /** One read can hold thousands of reports for a slow listener. Reading the clock for each would cost too much. */
+    private static final int REPORTS_PER_HEARTBEAT_CHECK = 32;
+
     private final EventLoop loop;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -53,6 +56,7 @@ final class SessionConnection implements ConnectionHandler {
     private int partitionCount = MarketRules.MAX_PARTITION_COUNT;
     private int session;
     private long highestMark;
+    private long reportCount;
     private boolean loggedIn;
     private boolean caughtUp;
     private boolean isAdoptingLoginNumber;
@@ -193,6 +197,10 @@ final class SessionConnection implements ConnectionHandler {
             retryQueue.onAnswer(report, partitionCount);
         }
         listener.onReport(report);
+        if (++reportCount % REPORTS_PER_HEARTBEAT_CHECK == 0
+                && connector.getConnection().isOpen()) {
+            connector.getConnection().sendHeartbeatIfLoopIsLate();
+        }
     }
 
     private void onStreamOpened(StreamOpenedDecoder stream) {

@@ -15,6 +15,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.QueueDelayController;
+import com.wakefield.wex.transport.Timer;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
@@ -29,6 +30,8 @@ final class PartitionClient implements ReplicaLink.Listener {
     /** A busy host can make all replicas late for a moment. */
     private static final long MIN_SILENCE_NS = MILLISECONDS.toNanos(100);
 
+    private static final long ROUTE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
+
     private final EventLoop loop;
     private final int index;
     private final Directory directory;
@@ -38,6 +41,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     private final LongHashSet symbols = new LongHashSet();
     private final InputScheduler scheduler;
     private final ReplicaLinks links;
+    private final Timer routeTimer;
     private final ReportSourceSelector sourceSelector;
     private long linkId;
     private long openNumber;
@@ -63,6 +67,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         this.loop = loop;
         this.index = index;
         this.directory = directory;
+        this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
         this.responsivenessChangeNs = loop.getNowNs();
         this.window = new InputWindow(loop, delayController);
@@ -220,6 +225,38 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     @Override
     public void onLinkChange() {
+        updateLinks(false);
+    }
+
+    /**
+     * A primary that is late is late on every route, and each change of route resends the window. So another route must
+     * first answer a probe that is newer than the outage. A timer checks that, after all sockets have been read.
+     */
+    private void changeRouteIfBetter() {
+        ReplicaLink preferred = findPreferredPrimaryLink();
+        if (preferred == null || preferred == primary || !preferred.isResponsive()) {
+            return;
+        }
+        if (preferred.getProber().hasAnsweredProbeSince(responsivenessChangeNs)) {
+            updateLinks(true);
+        } else {
+            preferred.getProber().requestProbe();
+            routeTimer.schedule(ROUTE_CHECK_INTERVAL_NS);
+        }
+    }
+
+    private @Nullable ReplicaLink findPreferredPrimaryLink() {
+        return links.findLinks(ReplicaRole.PRIMARY, epoch).stream().findAny().orElse(null);
+    }
+
+    private boolean isPrimaryLate() {
+        return primary != null
+                && !primary.isResponsive()
+                && primary.getRole() == ReplicaRole.PRIMARY
+                && primary.getEpoch() == epoch;
+    }
+
+    private void updateLinks(boolean leavesLateRoute) {
         long previousEpoch = epoch;
         ReplicaLink previousPrimary = primary;
         // A backup can announce the epoch of a failed election, and then forget it together with its disk.
@@ -228,7 +265,11 @@ final class PartitionClient implements ReplicaLink.Listener {
             minEpoch = epoch;
             resetLink();
         }
-        primary = links.findLinks(ReplicaRole.PRIMARY, epoch).stream().findAny().orElse(null);
+        if (leavesLateRoute || !isPrimaryLate()) {
+            primary = findPreferredPrimaryLink();
+        } else {
+            routeTimer.schedule(0);
+        }
         if (primary != null) {
             minEpoch = epoch;
         }
@@ -249,7 +290,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         }
     }
 
-    private boolean isPrimaryAccepting() {
+    boolean isPrimaryAccepting() {
         return primary != null && primary.isResponsive() && !primary.isStalled();
     }
 

@@ -22,7 +22,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * returned the session's mark.
  */
 final class SessionRoute {
-    /** Past this many pending inputs, which in practice are cancels, TCP backpressure slows the member. */
+    /**
+     * Past this many pending inputs, which in practice are cancels, TCP backpressure slows the member. That also delays
+     * its requests for other partitions, so it applies only while this one takes inputs. Otherwise the limit is the
+     * memory that {@link MemberConnections} allows.
+     */
     static final int MAX_PENDING_COUNT = 250_000;
 
     /** A mass cancel takes the matcher about as long as this many orders, even if it removes none. */
@@ -182,7 +186,7 @@ final class SessionRoute {
     }
 
     private void updateFull() {
-        if (full != (pendingInputs.size() >= MAX_PENDING_COUNT)) {
+        if (full != (pendingInputs.size() >= MAX_PENDING_COUNT && partition.isPrimaryAccepting())) {
             full = !full;
             output.onRouteFullChange(full);
         }

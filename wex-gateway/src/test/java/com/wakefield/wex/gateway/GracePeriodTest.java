@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only an accepted login ends or changes the grace period of cancel on disconnect, and each one does. */
 class GracePeriodTest {
@@ -94,10 +93,10 @@ class GracePeriodTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void shouldKeepTheOrdersWhenTheGatewayIsCutFromTheNextPrimary(int backupIndex) {
+    @CsvSource({"0, 1000", "0, 1100", "1, 1000", "1, 1100"})
+    void shouldKeepTheOrdersWhenTheGatewayIsCutFromTheNextPrimary(int backupIndex, int idleMs) {
         enterOrder(1);
-        exchange.runForMs(1_000);
+        exchange.runForMs(idleMs);
         NodeConfig successor = exchange.getBackups(0).get(backupIndex);
 
         exchange.cutLinks(exchange.getGateway(0), List.of(successor));

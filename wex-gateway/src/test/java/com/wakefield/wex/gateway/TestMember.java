@@ -23,6 +23,7 @@ final class TestMember implements SessionListener {
     private final List<Received> reports = new ArrayList<>();
     private String terminationCause = "";
     private int disconnectCount;
+    private Runnable reportListener = () -> {};
 
     TestMember(SimulatedProcess process, SessionOptions options) {
         this.process = process;
@@ -49,6 +50,10 @@ final class TestMember implements SessionListener {
         return terminationCause;
     }
 
+    void setReportListener(Runnable listener) {
+        reportListener = listener;
+    }
+
     int getDisconnectCount() {
         return disconnectCount;
     }
@@ -70,6 +75,7 @@ final class TestMember implements SessionListener {
                 report.quantity(),
                 report.leavesQuantity(),
                 report.reportSequence()));
+        reportListener.run();
     }
 
     @Override

@@ -85,6 +85,11 @@ final class DisconnectMonitor {
         }
     }
 
+    /** The gateway has opened another link, on which it names its logins again. */
+    void onLinkReplaced(Connection link) {
+        presencesByLoginToken.values().removeIf(presence -> presence.link() == link);
+    }
+
     void onLinkClose(Connection link) {
         long expiryNs = loop.getNowNs() + DETOUR_TIMEOUT_NS;
         presencesByLoginToken.replaceAll((loginToken, presence) -> presence.link() == link && presence.isConnected()

@@ -65,6 +65,7 @@ final class GatewayRoutes {
             return;
         }
         if (previous != null) {
+            disconnectMonitor.onLinkReplaced(previous.connection);
             onClose(previous.connection);
         }
         routesByLinkId.put(openLink.linkId(), new Route(connection, openLink.openNumber(), openLink.firstHop()));

@@ -10,12 +10,15 @@ import com.wakefield.wex.transport.QueueDelayController;
  */
 final class StallDetector {
     private final Replica<?> replica;
-    private final QueueDelayController entries = new QueueDelayController();
+    private final QueueDelayController entries;
     private long endPosition;
     private long matcherCaughtUpNs;
 
     StallDetector(Replica<?> replica) {
         this.replica = replica;
+        // Heartbeats show whether the network has become slower while no entry was in flight.
+        this.entries =
+                new QueueDelayController(lastPathDelayNs -> Math.max(lastPathDelayNs, 2 * replica.getPeerDelayNs()));
     }
 
     void onServingRoleChange() {

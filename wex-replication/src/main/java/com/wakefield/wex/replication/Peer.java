@@ -122,6 +122,10 @@ final class Peer {
         return remoteSentNs;
     }
 
+    long getPeakDelayNs() {
+        return peakDelayNs;
+    }
+
     /** Returns how long this peer may be silent. It follows the recent peak of round trips and scheduling delays. */
     long getTimeoutNs() {
         return MIN_TIMEOUT_NS + DELAY_MULTIPLIER * peakDelayNs;

@@ -260,6 +260,15 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return false;
     }
 
+    /** Returns the recent peak of the heartbeats' round trips to the nearer live peer, or 0 if none is alive. */
+    public long getPeerDelayNs() {
+        return peerSet.getPeers().stream()
+                .filter(peer -> peer.isAlive(loop.getNowNs()))
+                .mapToLong(Peer::getPeakDelayNs)
+                .min()
+                .orElse(0);
+    }
+
     /**
      * Prepares for a stop. From now on, this replica hands over whenever it is the primary, and serves no consumers as
      * a backup. It still votes and counts as a copy.

@@ -133,6 +133,12 @@ public final class SimulatedProcess {
         readCostNsPerByte = costNs;
     }
 
+    /** Makes the code that is running take {@code durationNs} longer. */
+    public void chargeCpuTime(long durationNs) {
+        cpuTimeNs += durationNs;
+        blockThread(durationNs);
+    }
+
     /** Stops all threads like SIGSTOP. The host still accepts connections and buffers their input. */
     public void pause() {
         wake();
@@ -155,8 +161,7 @@ public final class SimulatedProcess {
     }
 
     void chargeRead(int length) {
-        cpuTimeNs += length * readCostNsPerByte;
-        blockThread(length * readCostNsPerByte);
+        chargeCpuTime(length * readCostNsPerByte);
     }
 
     void wake() {

@@ -57,6 +57,7 @@ public final class Connection {
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
     private long lastFrameNs;
+    private long lastHeartbeatNs = Long.MIN_VALUE;
     private long idleTimeoutNs;
     private @Nullable FrameCompressor compressor;
     private @Nullable ReadQuota readQuota;
@@ -98,6 +99,16 @@ public final class Connection {
 
     public void appendHeartbeat() {
         appendFrames(HEARTBEAT, 0, HEARTBEAT.capacity());
+    }
+
+    /** For a frame handler that may keep the event loop, and so the heartbeat timer, from running for seconds. */
+    public void sendHeartbeatIfLoopIsLate() {
+        long nowNs = loop.getClock().getMonotonicNs();
+        if (nowNs - Math.max(loop.getNowNs(), lastHeartbeatNs) > options.heartbeatIntervalNs()) {
+            lastHeartbeatNs = nowNs;
+            appendHeartbeat();
+            flush();
+        }
     }
 
     /** Appends whole frames that are already encoded. */
@@ -336,7 +347,7 @@ public final class Connection {
         if (startsProbes && state == State.OPEN) {
             probe.startUnlessPending(loop.getNowNs());
         }
-        if (readEnabled && loop.getNowNs() - lastFrameNs > idleTimeoutNs) {
+        if (readEnabled && loop.getWorkStartNs() - lastFrameNs > idleTimeoutNs) {
             String expected = state == State.OPEN ? "message" : "handshake";
             long timeoutMs = NANOSECONDS.toMillis(idleTimeoutNs);
             disconnect(DisconnectReason.TIMEOUT, "no " + expected + " within " + timeoutMs + " ms");

@@ -94,6 +94,11 @@ public final class EventLoop implements AutoCloseable {
         pauseDetectionCondition = mayReceiveOrders;
     }
 
+    /** Returns when this iteration's poll ended. Input that has arrived since then may be unread. */
+    long getWorkStartNs() {
+        return workStartNs;
+    }
+
     boolean hasPauseDetection() {
         return pauseDetectionCondition != null;
     }

@@ -32,6 +32,10 @@ public final class LinkProber {
     private final Timer probeTimer;
     private final Timer timeoutTimer;
     private final RoundTripEstimator estimator = new RoundTripEstimator();
+
+    /** The way to the peer, plus the fastest way back, which {@link #clockOffsetNs} lacks. */
+    private final RoundTripEstimator outboundEstimator = new RoundTripEstimator();
+
     private boolean running;
     private boolean awaitingReply;
     private boolean probeRequested;
@@ -39,6 +43,7 @@ public final class LinkProber {
     private boolean responsive;
     private long sentNs;
     private long replyNs;
+    private long answeredSentNs = Long.MIN_VALUE;
 
     /** A lower bound, which a delay of a reply can only make more cautious. */
     private long clockOffsetNs;
@@ -107,10 +112,16 @@ public final class LinkProber {
         return responsive;
     }
 
+    /** Returns whether the peer has answered a probe that was sent after {@code timeNs}. */
+    public boolean hasAnsweredProbeSince(long timeNs) {
+        return answeredSentNs > timeNs;
+    }
+
     /** Returns the time on the peer's clock by which a message sent at {@code sendNs} arrives if it does not queue. */
     public long computeArrivalNs(long sendNs) {
-        // The offset lacks the delay of the way back, which the round trip includes.
-        return sendNs + clockOffsetNs + (isStarting() ? 0 : estimator.getPathDelayNs());
+        // Each estimate can be too high: one by a slow way back, the other by this process's delay in reading replies.
+        long pathDelayNs = Math.min(estimator.getPathDelayNs(), outboundEstimator.getPathDelayNs());
+        return sendNs + clockOffsetNs + (isStarting() ? 0 : pathDelayNs);
     }
 
     /** Sends a probe soon, which shows whether all that was sent before it has arrived. */
@@ -150,6 +161,9 @@ public final class LinkProber {
         replyNs = nowNs;
         long maxQueuedNs = peerQueuedNs + nowNs - (sentBehindBacklog ? sentNs : arrivalNs);
         estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);
+        long outboundNs = Math.max(0, peerTimeNs - clockOffsetNs - sentNs);
+        outboundEstimator.addSample(outboundNs, sentBehindBacklog ? outboundNs : peerQueuedNs, nowNs);
+        answeredSentNs = sentNs;
         awaitingReply = false;
         timeoutTimer.cancel();
         if (isStarting()) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.MarketRules;
+import java.util.function.LongUnaryOperator;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -28,6 +29,7 @@ public final class QueueDelayController {
     private static final long INITIAL_PATH_DELAY_NS = MILLISECONDS.toNanos(250);
 
     private final RoundTripEstimator estimator = new RoundTripEstimator();
+    private final LongUnaryOperator idleDelayEstimate;
 
     // One record per batch that is in flight: its send time and, except for the newest batch, its end.
     private final LongArrayQueue sendTimesNs = new LongArrayQueue();
@@ -35,9 +37,18 @@ public final class QueueDelayController {
     private long newestSendNs;
     private long endPosition;
 
-    private long pathDelayNs = INITIAL_PATH_DELAY_NS;
+    private long pathDelayNs;
     private long lastSampleNs;
     private boolean overloaded;
+
+    public QueueDelayController() {
+        this(lastPathDelayNs -> INITIAL_PATH_DELAY_NS);
+    }
+
+    /** {@code idleDelayEstimate} maps the last measured latency, or 0, to the one to assume after an idle period. */
+    public QueueDelayController(LongUnaryOperator idleDelayEstimate) {
+        this.idleDelayEstimate = idleDelayEstimate;
+    }
 
     /** Returns the estimate of the time from {@link #onSend} to {@link #onAcknowledge}. */
     public RoundTripEstimator getEstimator() {
@@ -47,9 +58,9 @@ public final class QueueDelayController {
     /** The work up to {@code position}, which increases, has entered the stage. */
     public void onSend(long position, long nowNs) {
         if (sendTimesNs.isEmpty()) {
-            if (nowNs - lastSampleNs > MAX_ESTIMATE_AGE_NS) {
+            if (estimator.getSampleCount() == 0 || nowNs - lastSampleNs > MAX_ESTIMATE_AGE_NS) {
+                pathDelayNs = idleDelayEstimate.applyAsLong(estimator.getPathDelayNs());
                 estimator.reset();
-                pathDelayNs = INITIAL_PATH_DELAY_NS;
             }
             startBatch(nowNs);
         } else if (nowNs - newestSendNs >= RESOLUTION_NS) {

@@ -1,0 +1,88 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
+import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
+import static com.wakefield.wex.protocol.codec.ReportType.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway's own BUSY and REJECTED say about the copies of an order on other connections. */
+class GatewayRefusalTest {
+    private static final int EXPIRED_QUEUED_US = 6_000;
+
+    @AutoClose
+    private final TestExchange exchange =
+            new TestExchange(new MemberRules("member-1", 0, 0, 1, SelfTradePrevention.NONE, 0));
+
+    private final PlainMember member = new PlainMember(exchange, 1);
+
+    @Test
+    void shouldAnswerUnavailableWhileCutOffFromALaterLogin() {
+        exchange.cutLinks(exchange.getGateway(0), exchange.getConfig().getNodes(NodeKind.REPLICA));
+        enterOrderThroughOtherGateway();
+        exchange.runForMs(350);
+
+        long expiringOrderId = member.sendOrder(ACME);
+        long rateLimitedOrderId = member.sendOrder(ACME);
+
+        assertThat(List.of(member.waitForAnswer(expiringOrderId), member.waitForAnswer(rateLimitedOrderId)))
+                .extracting(ReportDecoder::reportType, ReportDecoder::reason)
+                .containsExactly(tuple(UNAVAILABLE, Reason.NONE), tuple(UNAVAILABLE, Reason.RATE_LIMIT));
+    }
+
+    @Test
+    @ExpectedFailure(bug = 62, message = "the answer on the older connection")
+    void shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted() {
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getGateway(0).host(), "member")
+                .setBlocked(true);
+        long orderId = member.sendOrder(ACME, EXPIRED_QUEUED_US);
+        exchange.runForMs(1);
+
+        enterOrderThroughOtherGateway();
+        exchange.getSimulation().getNetwork().heal();
+
+        assertThat(member.waitForAnswer(orderId).reportType())
+                .as("the answer on the older connection")
+                .isNotEqualTo(BUSY);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 14, message = "the answer to a refused ID")
+    void shouldNotAcceptARefusedIdOnANewConnection() {
+        exchange.pausePartition(0);
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.start(exchange.getGateway(0));
+        exchange.resumePartition(0);
+        exchange.runForMs(2_000);
+
+        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+
+        assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
+                .as("the answer to a refused ID")
+                .isEqualTo(DUPLICATE);
+    }
+
+    private void enterOrderThroughOtherGateway() {
+        TestMember standby = exchange.logIn(1, 1);
+        standby.enter(1, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(standby);
+        assertThat(standby.getReportTypes()).containsExactly(ACCEPTED);
+    }
+}

@@ -1,0 +1,48 @@
+package com.wakefield.wex.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A gateway changes its route to a primary, and so resends its window, only if another route works better. */
+class LinkStabilityTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    @Test
+    void shouldKeepTheDirectLinkToAPrimaryThatIsOftenLate() {
+        NodeConfig node = exchange.getGateway(0);
+        SimulatedProcess gateway = exchange.getSimulation().startProcess(node.host());
+        PartitionClient partition = new PartitionClient(
+                gateway.getLoop(),
+                exchange.getConfig(),
+                node,
+                0,
+                new Directory(exchange.getConfig()),
+                new HedgeLimiter(1));
+        exchange.waitUntil(partition::hasResponsivePrimary);
+        DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(CancelOnDisconnect.OFF);
+        Set<ReplicaLink> usedLinks = new LinkedHashSet<>();
+        gateway.setIterationListener(() -> usedLinks.add(partition.getPrimary()));
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+
+        for (int elapsedMs = 0; elapsedMs < 5_000; elapsedMs++) {
+            if (elapsedMs % 53 == 0) {
+                primary.pause();
+            } else if (elapsedMs % 53 == 33) {
+                primary.resume();
+            }
+            gateway.execute(() -> partition.forwardLogin(1, input));
+            exchange.runForMs(1);
+        }
+
+        assertThat(usedLinks).hasSize(1);
+    }
+}

@@ -1,0 +1,88 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither a slow return path nor an idle period hides an order's wait. */
+class OrderAgeTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final PlainMember member = new PlainMember(exchange, 1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRefuseAnOrderThatWaitedForLessThanTheReturnPathTakes(boolean isNewLink) {
+        NodeConfig gateway = exchange.getGateway(0);
+        exchange.getReplicas(0)
+                .forEach(replica -> exchange.getLink(replica, gateway).setLatencyNs(MILLISECONDS.toNanos(40)));
+        if (isNewLink) {
+            exchange.getReplicas(0)
+                    .forEach(replica -> exchange.getLink(gateway, replica).setRefusing(true));
+            exchange.runForMs(300);
+            exchange.getReplicas(0)
+                    .forEach(replica -> exchange.getLink(gateway, replica).setRefusing(false));
+        }
+        exchange.runForMs(5_000);
+        member.enterOrder(ACME);
+
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+        primary.pause();
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(15);
+        primary.resume();
+
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNoticeStalledBackupsAsSoonAfterAnIdlePeriod(boolean hasNewPrimary) {
+        member.enterOrder(ACME);
+        if (hasNewPrimary) {
+            ((ReplicaNode) exchange.getNode(exchange.getPrimary(0)))
+                    .getReplica()
+                    .startHandover(1);
+        }
+        exchange.runForMs(3_000);
+
+        exchange.pauseNodes(exchange.getBackups(0));
+        for (int elapsedMs = 0; elapsedMs < 100; elapsedMs++) {
+            member.sendOrder(ACME);
+            exchange.runForMs(1);
+        }
+        exchange.resumePartition(0);
+        exchange.runForMs(2_000);
+
+        assertThat(member.getReports().stream()
+                        .skip(1)
+                        .filter(report -> report.reportType() == ACCEPTED)
+                        .count())
+                .isLessThanOrEqualTo(12);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 10, message = "an order that waited for 1 s")
+    void shouldRefuseAnOrderThatWasSequencedJustAsBothBackupsStalled() {
+        exchange.pauseNodes(exchange.getBackups(0));
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(1_000);
+        exchange.resumePartition(0);
+
+        assertThat(member.waitForAnswer(orderId).reportType())
+                .as("an order that waited for 1 s")
+                .isEqualTo(BUSY);
+    }
+}
