@@ -1,0 +1,18 @@
+# Bug 95: a WebSocket subscriber that answers one of several pings never gets another book
+
+Status: fixed.
+
+**Found by.** An independent tester of the feeds.
+
+**Symptom.** After a pause, clients of libwebsockets kept frozen books with `stale:false`, and heartbeats continued.
+
+**Cause.** A ping was sent only after new bytes, and the keepalive carried position 0. One unanswered ping at zero credit was never
+repeated.
+
+**Fix.** The keepalive repeats the last position, and a pong that leaves no credit is followed by another ping after 50 ms. Repeating at
+once would have kept a chain of pings alive for each pong of a slow reader. As on the binary feed, a client without credit gets no
+heartbeats.
+
+**Test.** `WebSocketCreditTest`.
+
+**Cost.** Up to 20 more pings a second for a subscriber without credit.
