@@ -64,6 +64,10 @@ public final class ConfigService {
         this.nodeCredentials = createNodeCredentials(version.directory());
         updateLogins();
         registry.register(ConfigOperations.READ, this::readFiles);
+        registry.register(NodeCheck.QUERY, (username, files) -> {
+            requireCurrentLogins(username);
+            return NodeCheck.checkFiles(files, version.directory().path(), node);
+        });
         // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
         int partition = node.kind() == NodeKind.REPLICA
                 ? node.partition() + 1
@@ -76,11 +80,15 @@ public final class ConfigService {
         return new Credentials(NODE_USERNAME, directory.readSecret());
     }
 
-    private ConfigFiles readFiles(String username, ConfigOrdinal known) {
+    private void requireCurrentLogins(String username) {
         if (application == null && !username.equals(NODE_USERNAME)) {
             // The operator may have been revoked while this node was down.
             throw new OperationException("the node is starting, and waits for two replicas of any partition");
         }
+    }
+
+    private ConfigFiles readFiles(String username, ConfigOrdinal known) {
+        requireCurrentLogins(username);
         return version.files().toOrdinal().follows(known)
                 ? version.files()
                 : new ConfigFiles(version.getRevision(), Map.of());

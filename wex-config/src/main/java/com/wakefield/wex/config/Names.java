@@ -19,7 +19,7 @@ public final class Names {
     private Names() {}
 
     /** Throws an IllegalArgumentException if {@code name} could look like another because of an invisible character. */
-    static void requireVisible(String kind, String name) {
+    public static void requireVisible(String kind, String name) {
         Matcher character = INVISIBLE_CHARACTER.matcher(name);
         if (character.find()) {
             throw new IllegalArgumentException(String.format(

@@ -38,8 +38,14 @@ final class Directory {
         // changed saves milliseconds on the event loop.
         for (int index = 0; index < config.listings().size(); index++) {
             Listing listing = config.listings().get(index);
-            if (index >= listings.size() || !listings.get(index).symbol().equals(listing.symbol())) {
-                partitionsBySymbol.putIfAbsent(Symbols.encode(listing.symbol()), listing.partition());
+            if (index >= listings.size()
+                    || !listings.get(index).symbol().equals(listing.symbol())
+                    || listings.get(index).partition() != listing.partition()) {
+                long symbol = Symbols.encode(listing.symbol());
+                // A listing that was withdrawn before it was journaled can return in another partition.
+                if (!reroutedSymbols.contains(symbol)) {
+                    partitionsBySymbol.put(symbol, listing.partition());
+                }
             }
         }
         listings = config.listings();

@@ -1,6 +1,7 @@
 package com.wakefield.wex.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
@@ -8,8 +9,11 @@ import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.transport.EventRecorder;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,8 +21,16 @@ import org.slf4j.LoggerFactory;
 public final class MaintenanceOperations {
     public static final Operation<Empty, NodeState> STATE = createOperation("node-state");
     public static final Operation<Empty, NodeState> HANDOVER = createOperation("handover");
-    public static final Operation<Empty, NodeState> DRAIN = createOperation("drain");
-    public static final Operation<Empty, NodeState> RESTART = createOperation("restart");
+
+    /**
+     * Shows the node as leaving for a while. A command announces its nodes before it reads the states of their peers,
+     * so of two concurrent commands at least one sees the other.
+     */
+    public static final Operation<Announcement, Decision> ANNOUNCE = createAnnouncedOperation("announce-leave");
+
+    public static final Operation<Announcement, Decision> WITHDRAW = createAnnouncedOperation("withdraw-leave");
+    public static final Operation<Announcement, Decision> DRAIN = createAnnouncedOperation("drain");
+    public static final Operation<Announcement, Decision> RESTART = createAnnouncedOperation("restart");
 
     /** The exit status that asks a supervisor to start the node again: EX_TEMPFAIL of sysexits.h. */
     public static final int RESTART_EXIT_STATUS = 75;
@@ -33,6 +45,19 @@ public final class MaintenanceOperations {
     /** Lets the reply to {@link #RESTART} leave first. */
     private static final long EXIT_DELAY_MS = 100;
 
+    /** How long a killed or suspended command delays others. */
+    private static final long ANNOUNCEMENT_TIMEOUT_NS = SECONDS.toNanos(15);
+
+    // These last until the process ends, through new trading days and rebuilds.
+    private static final AtomicBoolean DRAIN_REQUESTED = new AtomicBoolean();
+    private static final AtomicBoolean RESTART_REQUESTED = new AtomicBoolean();
+
+    /** Identifies one attempt of a command to take a node out of service. */
+    public record Announcement(long attemptId) {}
+
+    /** A drain or restart is not {@code accepted} if its announcement has expired. */
+    public record Decision(boolean accepted) {}
+
     /**
      * The reply to each operation.
      *
@@ -43,12 +68,13 @@ public final class MaintenanceOperations {
             boolean detached,
             Node.Role role,
             boolean ready,
+            boolean leaving,
             boolean drainRequested,
             boolean drained) {}
 
     private final OperationRegistry registry;
     private final Node node;
-    private boolean drainRequested;
+    private final Map<Announcement, Long> expiryTimesNs = new HashMap<>();
 
     private MaintenanceOperations(OperationRegistry registry, Node node) {
         this.registry = registry;
@@ -59,12 +85,26 @@ public final class MaintenanceOperations {
         MaintenanceOperations operations = new MaintenanceOperations(registry, node);
         registry.register(STATE, (operator, request) -> operations.getState());
         operations.registerAction(HANDOVER, node::startHandover);
-        operations.registerAction(DRAIN, () -> {
+        registry.register(ANNOUNCE, (operator, announcement) -> {
+            operations.expiryTimesNs.put(announcement, System.nanoTime() + ANNOUNCEMENT_TIMEOUT_NS);
+            return new Decision(true);
+        });
+        registry.register(
+                WITHDRAW, (operator, announcement) -> new Decision(operations.takeAnnouncement(announcement)));
+        Runnable drain = () -> {
             eventRecorder.recordEvent(Kind.DRAIN, "is draining");
             node.startDrain();
-            operations.drainRequested = true;
-        });
-        operations.registerAction(RESTART, MaintenanceOperations::scheduleExit);
+            DRAIN_REQUESTED.set(true);
+        };
+        if (DRAIN_REQUESTED.get()) {
+            drain.run();
+        }
+        operations.registerAnnouncedAction(DRAIN, drain);
+        operations.registerAnnouncedAction(RESTART, MaintenanceOperations::scheduleExit);
+    }
+
+    private static Operation<Announcement, Decision> createAnnouncedOperation(String name) {
+        return new Operation<>(name, Announcement.class, Decision.class);
     }
 
     private static Operation<Empty, NodeState> createOperation(String name) {
@@ -73,6 +113,7 @@ public final class MaintenanceOperations {
 
     /** The shutdown hook of {@link NodeServer} drains the node first. */
     private static void scheduleExit() {
+        RESTART_REQUESTED.set(true);
         CompletableFuture.delayedExecutor(EXIT_DELAY_MS, MILLISECONDS).execute(() -> System.exit(RESTART_EXIT_STATUS));
     }
 
@@ -84,7 +125,35 @@ public final class MaintenanceOperations {
         });
     }
 
+    private void registerAnnouncedAction(Operation<Announcement, Decision> operation, Runnable action) {
+        registry.register(operation, (operator, announcement) -> {
+            boolean accepted = takeAnnouncement(announcement);
+            if (accepted) {
+                LOG.info("operator {} has requested a {}", operator, operation.name());
+                action.run();
+            }
+            return new Decision(accepted);
+        });
+    }
+
+    private boolean takeAnnouncement(Announcement announcement) {
+        removeExpiredAnnouncements();
+        return expiryTimesNs.remove(announcement) != null;
+    }
+
+    private void removeExpiredAnnouncements() {
+        expiryTimesNs.values().removeIf(expiryNs -> System.nanoTime() - expiryNs > 0);
+    }
+
     private NodeState getState() {
-        return new NodeState(INSTANCE_ID, DETACHED, node.getRole(), node.isReady(), drainRequested, node.isDrained());
+        removeExpiredAnnouncements();
+        return new NodeState(
+                INSTANCE_ID,
+                DETACHED,
+                node.getRole(),
+                node.isReady(),
+                RESTART_REQUESTED.get() || !expiryTimesNs.isEmpty(),
+                DRAIN_REQUESTED.get(),
+                node.isDrained());
     }
 }

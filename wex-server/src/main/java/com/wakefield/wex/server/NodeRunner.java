@@ -111,13 +111,7 @@ final class NodeRunner {
         }
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
-        node.registerOperations(registry);
-        MaintenanceOperations.registerAll(registry, node, loop.getEventRecorder());
-        if (node instanceof ReplicatedNode replicated) {
-            archiveLink.startMaintenance(loop, replicated.getReplica().getFailures());
-            registry.register(
-                    JournalState.QUERY, (operator, request) -> JournalState.describeReplica(replicated.getReplica()));
-        }
+        startServices(node, registry, archiveLink);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
         httpServices.collectGarbage();
@@ -142,6 +136,9 @@ final class NodeRunner {
         }
 
         admin.detachLoop();
+        if (hasEnded && !hasLostData && node instanceof ReplicaNode replica && replica.hasReports()) {
+            ReportedDay.writeMarker(version.directory(), startConfig.tradingDay());
+        }
         httpServices.close();
         fence.closeNode(CLOSE_TIMEOUT, loop, node, matcherExecutor);
         affinity.close();
@@ -149,6 +146,19 @@ final class NodeRunner {
         return !hasLostData && node instanceof ReplicatedNode replicated
                 ? replicated.getReplica().findRecoveredOptions()
                 : Optional.empty();
+    }
+
+    private void startServices(ManagedNode node, OperationRegistry registry, ArchiveLink archiveLink) {
+        node.registerOperations(registry);
+        MaintenanceOperations.registerAll(registry, node, loop.getEventRecorder());
+        if (node instanceof ReplicatedNode replicated) {
+            archiveLink.startMaintenance(loop, replicated.getReplica().getFailures());
+            registry.register(
+                    JournalState.QUERY, (operator, request) -> JournalState.describeReplica(replicated.getReplica()));
+        }
+        registry.register(
+                ReportedDay.QUERY,
+                (operator, query) -> ReportedDay.readMarker(version.directory(), query.tradingDay()));
     }
 
     private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {

@@ -5,6 +5,7 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.Names;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.fix.FixGatewayNode;
@@ -71,6 +72,13 @@ public final class NodeServer {
         PidFile pidFile = PidFile.acquire(directory.getPidFile(startedNode), "node name " + name);
         PidFile dataLock = lockDataDirectory(dataDirectory);
         store.upgradeClusterFile();
+        if (startVersion.getRevision() == 0
+                && startVersion.config().day().dayCounter() == 1
+                && !store.hasPublishedCopy()
+                && IdentityFile.read(new FileSystemDisk(dataDirectory)).isEmpty()) {
+            // No command has validated the edits of a planned cluster.
+            startVersion.config().getMemberRules().keySet().forEach(member -> Names.requireVisible("member", member));
+        }
         AdminService admin = new AdminService(store, startVersion, startedNode);
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
         Optional<ReplicaOptions> recoveredAs = Optional.empty();

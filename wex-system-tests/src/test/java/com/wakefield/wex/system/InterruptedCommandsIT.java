@@ -7,6 +7,7 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.EndedDaysFile;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
@@ -129,6 +130,24 @@ class InterruptedCommandsIT extends SystemTestBase {
 
         startAdmin("next-day " + firstDay.plusDays(2)).expectFailure("cannot begin again");
         runAdmin("open");
+    }
+
+    @Test
+    void shouldNotBeginADateAgainWhoseOnlyReportFollowedTheCommandsReadOfTheJournal() {
+        startCluster(1);
+        runAdmin("close");
+        runAdmin("next-day " + firstDay.plusDays(1));
+        startWex("order enter --dir D buy 1 ACME 10").expectFailure("market-closed");
+        runAdmin("next-day " + firstDay.plusDays(2));
+        try (AdminClient client = createClient()) {
+            client.publishConfig(draft -> {
+                        Path file = draft.path().resolve(EndedDaysFile.NAME);
+                        TextFiles.write(file, TextFiles.read(file).replace(",1,1,0", ",0,1,0"));
+                    })
+                    .requireComplete();
+        }
+
+        startAdmin("next-day " + firstDay.plusDays(1)).expectFailure("cannot begin again");
     }
 
     @Test

@@ -72,6 +72,7 @@ public final class AdminClient implements AutoCloseable {
      * files.
      */
     Publication publishLocalFiles(ConfigVersion edited, UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+        NodeChecks.requireUsableEdit(this, edited.files());
         return configClient.publishLocalFiles(edited, addChecks);
     }
 

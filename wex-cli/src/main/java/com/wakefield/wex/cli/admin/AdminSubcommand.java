@@ -47,6 +47,8 @@ public abstract class AdminSubcommand implements Callable<Integer> {
             description = "How long to wait for each step (default: ${DEFAULT-VALUE}).")
     private int timeoutSeconds;
 
+    private boolean isEffective;
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
         if (PastDays.isPastDay(directoryOption.getPath()) && runOnPastDay(directoryOption.getPath())) {
@@ -58,7 +60,14 @@ public abstract class AdminSubcommand implements Callable<Integer> {
                 operatorOption.selectOperator(version),
                 Duration.ofSeconds(timeoutSeconds),
                 clusterDay -> acceptsDay(version.config().day(), clusterDay))) {
-            runCommand(client);
+            try {
+                runCommand(client);
+            } catch (RuntimeException e) {
+                if (isEffective) {
+                    recordFailure(client);
+                }
+                throw e;
+            }
         }
         return 0;
     }
@@ -110,6 +119,11 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         }
     }
 
+    /** Declares that the command has changed something, so that the audit trail shows it even if it then fails. */
+    protected final void markAsEffective() {
+        isEffective = true;
+    }
+
     /** Publishes the configuration as changed by {@code editor}, then journals it with {@code commands}. */
     protected final void changeConfig(
             AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
@@ -131,6 +145,14 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         if (!publication.nodes().failures().isEmpty()) {
             printProgress("warning: these nodes get the change only once they can read it from the replicas: "
                     + publication.nodes().describeFailures());
+        }
+    }
+
+    private void recordFailure(AdminClient client) {
+        try {
+            new Primaries(client).recordInAvailablePartitions(formatCommandLine() + " (failed)");
+        } catch (OperationException e) {
+            printProgress("warning: " + e.getMessage());
         }
     }
 

@@ -51,7 +51,10 @@ public final class EditedFiles {
         } catch (IllegalArgumentException e) {
             throw new IllegalStateException(
                     "the nodes are running on the published files, because " + e.getMessage()
-                            + "\nCorrect the files or close the market, and run 'wex admin publish-config'",
+                            + "\nCorrect the files or close the market, and run 'wex admin publish-config'"
+                            + (hadPublishedCopy
+                                    ? ""
+                                    : ". The nodes took the edited files for the published ones; if the correction is refused, stop them, delete config.published, and start again"),
                     e);
         }
     }

@@ -102,12 +102,7 @@ final class NextDayCommand extends TopologyCommand {
     private int requireValidDate(AdminClient client, TradedDays.Activity activity) {
         int lastTradedDay = TradedDays.findLastTradedDay(client, activity);
         new NextDateRules(client.getConfig().tradingDay(), lastTradedDay).requireValid(tradingDay, confirmed);
-        if (client.getVersion().endedDays().stream()
-                .anyMatch(day -> day.tradingDay() == tradingDay && day.hadReports())) {
-            throw new IllegalArgumentException(
-                    "DAY " + tradingDay + " cannot begin again, because members got reports on it,"
-                            + " and would resume from their positions in those; choose another date");
-        }
+
         return lastTradedDay;
     }
 
@@ -115,6 +110,7 @@ final class NextDayCommand extends TopologyCommand {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
         client.requireNoLocalEdits();
+        NodeChecks.requireUsableDay(client, tradingDay);
         MatcherStatuses.readAll(client).requireNoResolvableDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
         requireValidDate(client, TradedDays.findActivity(client, primaries.waitForClosedStatuses()));

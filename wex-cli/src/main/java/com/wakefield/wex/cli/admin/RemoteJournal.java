@@ -15,24 +15,31 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 
-/** Streams a partition's saved journal from one replica, over the link that publishers use. */
+/** Streams a partition's saved journal from its replicas, over the link that publishers use. */
 final class RemoteJournal implements ConnectionHandler {
     private final long endPosition;
     private final Consumer<LogRecord> entryHandler;
     private final SavedEntriesDecoder decoder = new SavedEntriesDecoder();
     private final LogRecord entry = new LogRecord();
     private long position;
-    private long lastProgressNs = System.nanoTime();
-    private String failure = "timeout";
+    private long lastProgressNs;
+    private String failure = "";
 
     private RemoteJournal(long endPosition, Consumer<LogRecord> entryHandler) {
         this.endPosition = endPosition;
         this.entryHandler = entryHandler;
     }
 
-    /** Passes every entry before {@code endPosition} to {@code entryHandler}, or throws an IllegalStateException. */
+    /**
+     * Passes every entry before {@code endPosition} to {@code entryHandler}, or throws an IllegalStateException. If
+     * {@code replica} fails to deliver an entry, its peers continue from there.
+     */
     static void readEntries(
             ClusterConfig config,
             NodeConfig replica,
@@ -40,27 +47,40 @@ final class RemoteJournal implements ConnectionHandler {
             Duration idleTimeout,
             Consumer<LogRecord> entryHandler) {
         RemoteJournal journal = new RemoteJournal(endPosition, entryHandler);
+        Set<NodeConfig> sources = new LinkedHashSet<>(List.of(replica));
+        sources.addAll(config.getReplicas(replica.partition()));
+        StringJoiner failures = new StringJoiner("; ");
+        for (NodeConfig source : sources) {
+            journal.readFrom(source, config.clusterSecret(), idleTimeout);
+            if (journal.position >= endPosition) {
+                return;
+            }
+            failures.add(source.name() + ": " + journal.failure);
+        }
+        throw new IllegalStateException("cannot read the journal of partition " + replica.partition()
+                + " past position " + journal.position + " (" + failures + "); repeat the command");
+    }
+
+    private void readFrom(NodeConfig replica, String secret, Duration idleTimeout) {
+        failure = "timeout";
+        lastProgressNs = System.nanoTime();
         try (EventLoop loop = new EventLoop(new SystemPlatform())) {
             Connection connection = loop.connect(
                     replica.getEndpoint(Service.LINK),
                     ConnectionOptions.INTERNAL,
-                    new Credentials("wex-admin", config.clusterSecret()),
-                    journal);
+                    new Credentials("wex-admin", secret),
+                    this);
             loop.runUntil(
-                    () -> journal.position >= endPosition
+                    () -> position >= endPosition
                             || connection.isClosed()
-                            || System.nanoTime() - journal.lastProgressNs > idleTimeout.toNanos(),
+                            || System.nanoTime() - lastProgressNs > idleTimeout.toNanos(),
                     0);
-        }
-        if (journal.position < endPosition) {
-            throw new IllegalStateException("cannot read the journal of " + replica.name() + " past position "
-                    + journal.position + " (" + journal.failure + "); repeat the command");
         }
     }
 
     @Override
     public void onOpen(Connection connection) {
-        connection.append(new SubscribeJournalEncoder()).epoch(0).seenEpoch(0).position(0);
+        connection.append(new SubscribeJournalEncoder()).epoch(0).seenEpoch(0).position(position);
     }
 
     @Override

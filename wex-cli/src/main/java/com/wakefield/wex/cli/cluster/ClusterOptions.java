@@ -139,8 +139,8 @@ public final class ClusterOptions {
         requireEqual("--base-port", basePort, Collections.min(listPorts(config.nodes())));
         requireEqual("--data-root", getDataRoot(), directory.getDataRoot());
         requireEqual("--set", applySettings(config.settings()), config.settings());
-        if (symbolsFile != null && !getPrices(SymbolsFile.read(symbolsFile)).equals(getPrices(config.listings()))) {
-            throw createConflictError("--symbols", symbolsFile, "other symbols or reference prices");
+        if (symbolsFile != null) {
+            requireSameListings(symbolsFile, config.listings());
         }
     }
 
@@ -187,6 +187,21 @@ public final class ClusterOptions {
 
     private static List<Integer> listPorts(List<NodeConfig> nodes) {
         return nodes.stream().flatMap(node -> node.ports().values().stream()).toList();
+    }
+
+    /** A file without a collar for a symbol does not contradict one that {@code set-collar} has set. */
+    private static void requireSameListings(Path file, List<Listing> existing) {
+        List<Listing> requested = SymbolsFile.read(file);
+        if (!getPrices(requested).equals(getPrices(existing))) {
+            throw createConflictError("--symbols", file, "other symbols or reference prices");
+        }
+        Map<String, Integer> collars = existing.stream().collect(toMap(Listing::symbol, Listing::collarBasisPoints));
+        for (Listing listing : requested) {
+            if (listing.collarBasisPoints() != 0
+                    && listing.collarBasisPoints() != collars.getOrDefault(listing.symbol(), 0)) {
+                throw createConflictError("--symbols", file, "another collar for " + listing.symbol());
+            }
+        }
     }
 
     private static Map<String, Integer> getPrices(List<Listing> listings) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** Finds free ports for a local cluster. They are below the ephemeral range, so no client takes a dead node's port. */
 public final class LoopbackPorts {
-    static final String HOST = "127.0.0.1";
+    public static final String HOST = "127.0.0.1";
     static final int FIRST_PORT = 7_000;
     static final int LAST_PORT = 9_999;
 
@@ -31,7 +31,7 @@ public final class LoopbackPorts {
                         + FIRST_PORT + " to " + LAST_PORT + "; choose a range with --base-port"));
     }
 
-    static void requireFreeRange(int basePort, int portCount) {
+    public static void requireFreeRange(int basePort, int portCount) {
         findUsedPort(basePort, portCount).ifPresent(port -> {
             throw new IllegalStateException("port " + port + " is in use or not permitted; the cluster needs "
                     + portCount + " free ports from --base-port " + basePort);

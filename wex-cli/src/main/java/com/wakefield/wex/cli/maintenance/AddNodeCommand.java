@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.maintenance;
 import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.cli.cluster.LoopbackPorts;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.HostsFile;
@@ -11,6 +12,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,19 +48,32 @@ public final class AddNodeCommand extends TopologyCommand {
 
     @Override
     protected void runCommand(AdminClient client) throws InterruptedException {
-        changeNodes(client, this::addNode);
+        changeNodes(client, file -> addNode(client, file));
         startNodes(client, List.of(name));
         recordCommand(client);
     }
 
-    private List<NodeConfig> addNode(ClusterFile file) {
+    private List<NodeConfig> addNode(AdminClient client, ClusterFile file) {
         NodeConfig added = createNode(file.nodes());
         List<NodeConfig> nodes = new ArrayList<>(file.nodes());
-        for (NodeConfig node : nodes) {
+        for (NodeConfig node : file.nodes()) {
             if (node.name().equals(name)) {
                 requireRepeatedCommand(node, added);
-                return nodes;
+                if (basePort == null || node.ports().equals(added.ports())) {
+                    return nodes;
+                }
+                if (!new NodeControl(client)
+                        .findNodes(List.of(node), state -> true)
+                        .isEmpty()) {
+                    throw new IllegalArgumentException(
+                            name + " already runs on other ports than those of --base-port " + basePort);
+                }
+                nodes.remove(node);
             }
+        }
+        if (added.host().equals(LoopbackPorts.HOST)) {
+            LoopbackPorts.requireFreeRange(
+                    Collections.min(added.ports().values()), added.ports().size());
         }
         nodes.add(added);
         return nodes;

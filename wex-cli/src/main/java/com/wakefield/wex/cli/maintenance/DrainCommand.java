@@ -9,6 +9,9 @@ import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.transport.Node.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -32,12 +35,19 @@ public final class DrainCommand extends AdminSubcommand {
             List<NodeConfig> remainingPeers = new ArrayList<>(NodeGroup.findPeers(config, node));
             remainingPeers.removeAll(selected);
             if (control.findNodes(remainingPeers, NodeState::ready).isEmpty()) {
-                throw new IllegalStateException(
-                        "cannot drain " + node.name() + ": no other node is ready to take over");
+                throw new IllegalStateException(describeRefusal(node));
             }
         }
         for (NodeConfig node : selected) {
-            control.callAll(List.of(node), MaintenanceOperations.DRAIN);
+            Function<Map<NodeConfig, NodeState>, Optional<String>> findObstacle = peerStates ->
+                    peerStates.values().stream().anyMatch(state -> state.ready() && !state.drainRequested())
+                            ? Optional.empty()
+                            : Optional.of(describeRefusal(node));
+            while (control.takeOutOfService(List.of(node), MaintenanceOperations.DRAIN, findObstacle)
+                    .isEmpty()) {
+                printProgress("checking the peers of " + node.name() + " again");
+            }
+            markAsEffective();
             control.waitUntil(
                     List.of(node),
                     state -> state.drained() && state.role() != Role.PRIMARY,
@@ -46,5 +56,9 @@ public final class DrainCommand extends AdminSubcommand {
             printProgress(node.name() + " is drained");
         }
         recordCommand(client);
+    }
+
+    private static String describeRefusal(NodeConfig node) {
+        return "cannot drain " + node.name() + ": no other node is ready to take over";
     }
 }

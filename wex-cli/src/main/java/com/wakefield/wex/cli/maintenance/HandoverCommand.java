@@ -34,6 +34,7 @@ public final class HandoverCommand extends AdminSubcommand {
                 throw new IllegalStateException(primary.name() + " cannot hand over: neither of its backups is ready");
             }
             control.callAll(List.of(primary), MaintenanceOperations.HANDOVER);
+            markAsEffective();
             control.waitUntil(
                     List.of(primary),
                     state -> state.role() != Role.PRIMARY,

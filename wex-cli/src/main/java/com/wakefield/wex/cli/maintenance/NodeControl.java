@@ -7,11 +7,18 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.NodeReplies;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.MaintenanceOperations;
+import com.wakefield.wex.server.MaintenanceOperations.Announcement;
+import com.wakefield.wex.server.MaintenanceOperations.Decision;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Sends {@link MaintenanceOperations} to nodes on any host, and waits for their effect. */
@@ -26,7 +33,10 @@ final class NodeControl {
 
     /** Returns the reply of each of {@code nodes}, or throws an {@link OperationException} if one has none. */
     Map<NodeConfig, NodeState> callAll(List<NodeConfig> nodes, Operation<Empty, NodeState> operation) {
-        NodeReplies<NodeState> result = client.callNodes(nodes, operation, new Empty());
+        return requireAll(client.callNodes(nodes, operation, new Empty()));
+    }
+
+    private static <R> Map<NodeConfig, R> requireAll(NodeReplies<R> result) {
         if (!result.failures().isEmpty()) {
             throw new OperationException(result.describeFailures());
         }
@@ -39,6 +49,54 @@ final class NodeControl {
                 .filter(reply -> condition.test(reply.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /**
+     * Sends a drain or restart to {@code nodes} once no other command is taking one of their peers out of service, and
+     * {@code findObstacle} has no objection to the states of the peers that answer. Returns the nodes that have not
+     * declined it.
+     */
+    List<NodeConfig> takeOutOfService(
+            List<NodeConfig> nodes,
+            Operation<Announcement, Decision> operation,
+            Function<Map<NodeConfig, NodeState>, Optional<String>> findObstacle)
+            throws InterruptedException {
+        List<NodeConfig> peers = nodes.stream()
+                .flatMap(node -> NodeGroup.findPeers(client.getConfig(), node).stream())
+                .toList();
+        Set<NodeConfig> leavingPeers = new LinkedHashSet<>();
+        long deadlineNs = System.nanoTime() + client.getTimeout().toNanos();
+        while (true) {
+            Announcement announcement =
+                    new Announcement(ThreadLocalRandom.current().nextLong());
+            requireAll(client.callNodes(nodes, MaintenanceOperations.ANNOUNCE, announcement));
+            Map<NodeConfig, NodeState> states = client.callNodes(peers, MaintenanceOperations.STATE, new Empty())
+                    .replies();
+            states.forEach((peer, state) -> {
+                if (state.leaving()) {
+                    leavingPeers.add(peer);
+                } else if (state.ready() || state.drainRequested()) {
+                    leavingPeers.remove(peer);
+                }
+            });
+            Optional<String> obstacle = leavingPeers.isEmpty()
+                    ? findObstacle.apply(states)
+                    : Optional.of("another command is restarting or draining " + NodeConfig.formatNames(leavingPeers));
+            if (obstacle.isEmpty()) {
+                // A node may exit before its reply has left.
+                Map<NodeConfig, Decision> decisions =
+                        client.callNodes(nodes, operation, announcement).replies();
+                return nodes.stream()
+                        .filter(node ->
+                                decisions.getOrDefault(node, new Decision(true)).accepted())
+                        .toList();
+            }
+            client.callNodes(nodes, MaintenanceOperations.WITHDRAW, announcement);
+            if (System.nanoTime() > deadlineNs) {
+                throw new IllegalStateException("after " + client.getTimeout().toSeconds() + " s, " + obstacle.get());
+            }
+            Thread.sleep(ThreadLocalRandom.current().nextLong(POLL_INTERVAL_MS, 10 * POLL_INTERVAL_MS));
+        }
     }
 
     /** Waits until each of {@code nodes} has met {@code condition}. {@code failure} describes one that has not. */

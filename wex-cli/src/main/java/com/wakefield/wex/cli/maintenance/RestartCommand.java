@@ -3,7 +3,6 @@ package com.wakefield.wex.cli.maintenance;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toSet;
 
-import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
@@ -12,11 +11,11 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.transport.Node.Role;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,9 +47,10 @@ public final class RestartCommand extends AdminSubcommand {
         NodeControl control = new NodeControl(client);
         List<NodeConfig> selected = selection.selectOrAll(client.getDirectory().clusterFile());
         for (List<NodeConfig> step : planSteps(config, control.callAll(selected, MaintenanceOperations.STATE))) {
-            waitForReplicaSets(config, control, step, client.getTimeout());
-            printProgress("restarting " + NodeConfig.formatNames(step));
-            restartNodes(client, control, step);
+            List<NodeConfig> remaining = new ArrayList<>(step);
+            while (!remaining.isEmpty()) {
+                remaining.removeAll(restartNodes(client, control, remaining));
+            }
         }
         printProgress("restarted " + selected.size() + " nodes");
         recordCommand(client);
@@ -80,36 +80,43 @@ public final class RestartCommand extends AdminSubcommand {
      * A replica set trades only while two of its three nodes are recovered. A drained one votes and counts as a copy,
      * but cannot take over as the primary.
      */
-    private static void waitForReplicaSets(
-            ClusterConfig config, NodeControl control, List<NodeConfig> nodes, Duration timeout)
-            throws InterruptedException {
-        for (NodeConfig node : nodes) {
-            if (node.kind().isReplicated()) {
-                List<NodeConfig> peers = NodeGroup.findPeers(config, node);
-                String failure = "not ready, so a restart of " + node.name() + " would stop trading";
-                control.waitUntil(
-                        peers,
-                        state -> state.ready() || (state.drainRequested() && state.role() != Role.RECOVERING),
-                        timeout,
-                        failure);
-                if (control.findNodes(peers, NodeState::ready).isEmpty()
-                        && !control.findNodes(List.of(node), NodeState::ready).isEmpty()) {
-                    throw new IllegalStateException(NodeConfig.formatNames(peers) + ": " + failure);
-                }
+    private static Optional<String> findObstacle(
+            ClusterConfig config, Map<NodeConfig, NodeState> ownStates, Map<NodeConfig, NodeState> peerStates) {
+        for (Map.Entry<NodeConfig, NodeState> own : ownStates.entrySet()) {
+            List<NodeConfig> peers = NodeGroup.findPeers(config, own.getKey());
+            List<NodeConfig> unreadyPeers = peers.stream()
+                    .filter(peer -> !peerStates.containsKey(peer)
+                            || !peerStates.get(peer).ready())
+                    .toList();
+            boolean areCopies = unreadyPeers.stream()
+                    .map(peerStates::get)
+                    .allMatch(state -> state != null && state.drainRequested() && state.role() != Role.RECOVERING);
+            boolean isLastReadyNode = own.getValue().ready() && unreadyPeers.equals(peers);
+            if (own.getKey().kind().isReplicated() && (!areCopies || isLastReadyNode)) {
+                return Optional.of(NodeConfig.formatNames(unreadyPeers) + ": not ready, so a restart of "
+                        + own.getKey().name() + " would stop trading");
             }
         }
+        return Optional.empty();
     }
 
-    private void restartNodes(AdminClient client, NodeControl control, List<NodeConfig> nodes)
+    /** Returns those of {@code candidates} that have restarted. */
+    private List<NodeConfig> restartNodes(AdminClient client, NodeControl control, List<NodeConfig> candidates)
             throws InterruptedException {
-        Set<Long> oldInstanceIds = control.callAll(nodes, MaintenanceOperations.STATE).values().stream()
-                .map(NodeState::instanceId)
-                .collect(toSet());
-        DetachedNodes detachedNodes =
-                new DetachedNodes(client.getDirectory(), control.findNodes(nodes, NodeState::detached));
-        detachedNodes.requireRunningHere();
-        // A node may exit before its reply has left, so only the new instance shows that the request has arrived.
-        client.callNodes(nodes, MaintenanceOperations.RESTART, new Empty());
+        Map<NodeConfig, NodeState> oldStates = control.callAll(candidates, MaintenanceOperations.STATE);
+        Set<Long> oldInstanceIds =
+                oldStates.values().stream().map(NodeState::instanceId).collect(toSet());
+        List<NodeConfig> detachedCandidates = control.findNodes(candidates, NodeState::detached);
+        new DetachedNodes(client.getDirectory(), detachedCandidates).requireRunningHere();
+        List<NodeConfig> nodes = control.takeOutOfService(
+                candidates,
+                MaintenanceOperations.RESTART,
+                peerStates -> findObstacle(client.getConfig(), oldStates, peerStates));
+        markAsEffective();
+        printProgress("restarting " + NodeConfig.formatNames(nodes));
+        DetachedNodes detachedNodes = new DetachedNodes(
+                client.getDirectory(),
+                nodes.stream().filter(detachedCandidates::contains).toList());
         detachedNodes.stopNodes();
         detachedNodes.startNodes(startTimeout.getTimeout());
         control.waitUntil(
@@ -118,5 +125,6 @@ public final class RestartCommand extends AdminSubcommand {
                 startTimeout.getTimeout(),
                 "not ready again; see the node's log, and check that its supervisor restarts it after exit status "
                         + MaintenanceOperations.RESTART_EXIT_STATUS);
+        return nodes;
     }
 }

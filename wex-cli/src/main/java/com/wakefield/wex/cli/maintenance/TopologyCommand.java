@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.cli.admin.Publication;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
@@ -18,11 +19,12 @@ public abstract class TopologyCommand extends AdminSubcommand {
     @Mixin
     private StartTimeoutOption startTimeout;
 
-    static void changeNodes(AdminClient client, Function<ClusterFile, List<NodeConfig>> change) {
-        client.publishConfig(draft -> draft.clusterFile()
-                        .withNodes(change.apply(draft.clusterFile()))
-                        .write(draft.path().resolve(ClusterFile.NAME)))
-                .requireComplete();
+    final void changeNodes(AdminClient client, Function<ClusterFile, List<NodeConfig>> change) {
+        Publication publication = client.publishConfig(draft -> draft.clusterFile()
+                .withNodes(change.apply(draft.clusterFile()))
+                .write(draft.path().resolve(ClusterFile.NAME)));
+        markAsEffective();
+        publication.requireComplete();
     }
 
     protected static List<NodeConfig> findReadyNodes(AdminClient client, List<NodeConfig> nodes) {

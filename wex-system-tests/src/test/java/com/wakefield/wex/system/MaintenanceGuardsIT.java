@@ -1,0 +1,129 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.testsupport.TestCertificate;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Commands and edits that must neither stop a replica set nor undo earlier maintenance. */
+class MaintenanceGuardsIT extends SystemTestBase {
+    private static final String OPTIONS = " --sessions 2 --symbols listed.csv --set reserved_orders=1000";
+
+    @BeforeEach
+    void writeSymbols() {
+        TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\n");
+    }
+
+    @Test
+    void shouldKeepNodesDrainedOnTheNextDay() {
+        createCluster("--gateways 2 --publishers 2 --relays 2" + OPTIONS);
+        List<String> names = List.of("replica-0-0", "gateway-0", "publisher-0-0", "relay-1-0");
+        runWex("admin close --dir D");
+        runWex("admin drain --dir D " + String.join(" ", names));
+
+        runWex("admin next-day --dir D --confirm 2999-01-02");
+        runWex("admin open --dir D");
+        enterFirstOrder("order enter --dir D buy 1 ACME 10");
+
+        waitForNodes(
+                names.size(),
+                hasField("ready", false)
+                        .and(hasField("role", "down").negate())
+                        .and(node -> names.contains(node.get("name").asText())));
+    }
+
+    @Test
+    void shouldRestartTwoReplicasInTurnForConcurrentCommands() {
+        createCluster(OPTIONS);
+
+        List<WexProcess> commands = Stream.of("replica-0-1", "replica-0-2")
+                .map(name -> startWex("admin restart --dir D --timeout 300 " + name))
+                .toList();
+        commands.forEach(WexProcess::expectSuccess);
+
+        // Each line starts with its time.
+        assertThat(Stream.of("replica-0-1", "replica-0-2")
+                        .map(name -> TextFiles.read(workingDirectory.resolve("D/logs/" + name + ".log")))
+                        .flatMap(log -> log.lines()
+                                .dropWhile(line -> !line.contains("has requested a restart"))
+                                .filter(line -> line.matches(".*(has requested a restart|loaded the state).*"))
+                                .limit(2))
+                        .sorted()
+                        .map(line -> line.contains("has requested a restart")))
+                .containsExactly(true, false, true, false);
+    }
+
+    @Test
+    void shouldRefuseAClusterFileThatWouldStopNodes() throws IOException {
+        createCluster(OPTIONS);
+        Path file = workingDirectory.resolve("D/cluster.toml");
+        String text = TextFiles.read(file);
+        List<Long> pids = findPids();
+
+        TextFiles.write(file, text.replace("127.0.0.1", "localhost"));
+        startWex("admin publish-config --dir D").expectFailure("replica-0-0 does not run with the host");
+        TextFiles.write(file, text + "\n[tls.http]\ncertificate = \"http.pem\"\nprivate_key = \"http.key\"\n");
+        startWex("admin publish-config --dir D").expectFailure("http.pem: no such file");
+
+        Path certificates = Files.createDirectory(workingDirectory.resolve("certificates"));
+        TextFiles.write(file, text + TestCertificate.generate(certificates).formatTable("http"));
+        runWex("admin publish-config --dir D");
+        IoUtil.delete(certificates.toFile(), false);
+        runWex("admin close --dir D");
+        startWex("admin next-day --dir D --confirm 2999-01-02").expectFailure("would exit", "no such file");
+
+        TextFiles.write(file, text);
+        assertThat(findPids()).isEqualTo(pids);
+    }
+
+    @Test
+    void shouldAuditAFailedAdditionOfANodeAndCorrectItsPorts() throws IOException {
+        createCluster(OPTIONS);
+        String command = "admin add-node gateway-1 --dir D --kind gateway --host 127.0.0.2 --base-port ";
+
+        try (ServerSocket socket =
+                new ServerSocket(reservePorts(), 0, InetAddress.getByAddress(new byte[] {127, 0, 0, 2}))) {
+            startWex(command + socket.getLocalPort()).expectFailure("cannot listen");
+            runWex(command + (socket.getLocalPort() + 10));
+        }
+
+        assertThat(runWex("admin audit --dir D")).containsPattern("add-node .* \\(failed\\)");
+        waitForNodes(5, hasField("ready", true));
+    }
+
+    @Test
+    void shouldIgnoreRefusedEditsAndLetThemBeUndone() {
+        createCluster(OPTIONS);
+        runWex("order enter --dir D --session 1 buy 1 ACME 10");
+        runWex("order enter --dir D --session 2 sell 1 ACME 10");
+        runWex("cluster stop --dir D");
+        Path file = workingDirectory.resolve("D/credentials.csv");
+        String text = TextFiles.read(file);
+        TextFiles.write(file, text.replace("member-2", "renamed"));
+
+        startWex("cluster start --dir D").expectFailure("session 2 has another member");
+        assertThat(Path.of(runWex("admin close --dir D").strip())).content().contains(",member-2,2,");
+
+        TextFiles.write(file, text);
+        runWex("admin publish-config --dir D");
+        runWex("admin next-day --dir D --confirm 2999-01-02");
+    }
+
+    @Test
+    void shouldRefuseASymbolsOptionWithOtherCollars() {
+        createCluster(OPTIONS);
+        TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price,collar_percent\nACME,10,5\n");
+
+        startWex("cluster start --dir D --symbols listed.csv").expectFailure("another collar for ACME");
+    }
+}
