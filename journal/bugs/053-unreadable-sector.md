@@ -1,0 +1,17 @@
+# Bug 53: one unreadable sector stops a replica at every start
+
+Status: fixed.
+
+**Found by.** An independent tester of the core.
+
+**Symptom.** A read error in a snapshot or in the journal was fatal, although garbage at the same offset was repaired.
+
+**Cause.** Only a wrong checksum counted as damage.
+
+**Fix.** A read error is damage in every file that has a checksum. A raw segment is read page by page up to the error. Linux cannot write a
+part of an unreadable page, so a repair first overwrites the whole page. A journal that a read error has shortened counts as damaged in a
+cold election, whatever `synced-end` says. Nothing is truncated, because the error may be transient.
+
+**Test.** `DamagedFileTest.shouldRepairAnUnreadablePageAtTheNextStart` and `shouldElectNoPrimaryWhileReadErrorsHideBothCopiesOfASavedEntry`.
+
+**Cost.** None.
