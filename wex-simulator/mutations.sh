@@ -79,7 +79,24 @@ define_mutation win-a-cold-election-with-two-votes Election \
   'peerSet.getPeers().stream().map(Peer::getStatus)' \
   'peerSet.getPeers().stream().filter(Peer::hasAnswered).map(Peer::getStatus)'
 
+# Restarts and rollbacks
+test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused \
+  define_mutation vote-as-the-proxy-of-a-silent-peer Election \
+  'canVoteAsProxyFor(candidate, request));' 'state.isRecovering());'
+test=replication.RestartAvailabilityTest#shouldNotVoteAsAProxyForAJournalThatIsBehindTheOtherPeers \
+  define_mutation vote-as-a-proxy-for-a-shorter-journal Election \
+  '!status.journalEnd().isAfter(candidateEnd)' 'true'
+test=replication.RestartAvailabilityTest#shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls \
+  define_mutation stay-primary-with-a-stalled-start-record Storage \
+  '|| startRecord.isStalled(nowNs)' ''
+test=replication.RollbackTest \
+  define_mutation keep-a-seen-entry-from-the-primary ReplicaProtocol \
+  'rollbackDetector.onStatus(status);' ''
+
 # Storage
+test=replication.ReplacedFileTest#shouldRebuildWhenTheCurrentOutputSegmentIsDeleted \
+  define_mutation write-to-an-unlinked-segment CurrentSegment \
+  'file.isUnlinked()' 'false'
 define_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
 define_mutation never-backfill-history LogRepairer \

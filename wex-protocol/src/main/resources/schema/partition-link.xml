@@ -21,6 +21,7 @@
       description="Increases with each OpenLink for a primary, so the highest names the gateway's current route."/>
     <field name="firstHop" id="7" type="OptionalUint8" sinceVersion="2"
       description="One more than the index of the replica that the gateway is connected to, if that forwards."/>
+    <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="From LinkAck."/>
   </sbe:message>
 
   <sbe:message name="LinkAck" id="52" description="The link's inputs up to linkSequence are saved and matched.">
@@ -29,6 +30,8 @@
     <field name="appliedPosition" id="3" type="int64"/>
     <field name="creditPerMs" id="4" type="int32" description="This link's share of the partition's capacity."/>
     <field name="delayUs" id="5" type="OptionalUint16" sinceVersion="2" description="Since linkSequence was matched."/>
+    <field name="appliedEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3"
+      description="Of that epoch's first entry. Replicas that have lost data can use an epoch's number again."/>
   </sbe:message>
 
   <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
@@ -57,6 +60,7 @@
     <field name="epoch" id="1" type="int64" description="The highest epoch in any ReplicaStatus seen so far."/>
     <field name="seenEpoch" id="2" type="int64" description="Of the entry that ends at position; 0 if none was seen."/>
     <field name="position" id="3" type="int64"/>
+    <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="Of its first entry, or 0."/>
   </sbe:message>
 
   <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering or cut off. -->

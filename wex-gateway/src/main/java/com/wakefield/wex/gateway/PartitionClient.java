@@ -54,6 +54,7 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     private long seenEpoch;
     private long seenPosition;
+    private int seenEpochChecksum;
     private Reachability reachability = Reachability.UNKNOWN;
     private long responsivenessChangeNs;
 
@@ -109,7 +110,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     }
 
     SeenEntry getSeenEntry() {
-        return new SeenEntry(seenEpoch, seenPosition);
+        return new SeenEntry(seenEpoch, seenPosition, seenEpochChecksum);
     }
 
     PartitionLogins getLogins() {
@@ -186,7 +187,8 @@ final class PartitionClient implements ReplicaLink.Listener {
         openLink.linkId(linkId)
                 .nextLinkSequence(window.getFirstSequence())
                 .seenEpoch(seenEpoch)
-                .seenPosition(seenPosition);
+                .seenPosition(seenPosition)
+                .seenEpochChecksum(seenEpochChecksum);
     }
 
     @Override
@@ -207,6 +209,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         if (ack.appliedPosition() > seenPosition) {
             seenEpoch = ack.appliedEpoch();
             seenPosition = ack.appliedPosition();
+            seenEpochChecksum = ack.appliedEpochChecksum();
         }
         if (primary != null) {
             int creditPerMs = Math.min(primary.getCreditPerMs(), sourceSelector.getCreditPerMs());

@@ -85,6 +85,7 @@ final class JournalFollower {
     private int choiceIndex;
     private long highestEpoch;
     private long seenEpoch;
+    private int seenEpochChecksum;
     private long position;
     private long lastProgressNs;
     private long confirmedUntilNs;
@@ -115,7 +116,7 @@ final class JournalFollower {
     }
 
     SeenEntry getSeenEntry() {
-        return new SeenEntry(seenEpoch, isStartVerified() ? position : 0);
+        return new SeenEntry(seenEpoch, isStartVerified() ? position : 0, seenEpochChecksum);
     }
 
     boolean isStartVerified() {
@@ -192,6 +193,7 @@ final class JournalFollower {
                 .append(new SubscribeJournalEncoder())
                 .epoch(Math.max(highestEpoch, seenEpoch))
                 .seenEpoch(seenEpoch)
+                .seenEpochChecksum(seenEpochChecksum)
                 .position(position);
     }
 
@@ -230,6 +232,9 @@ final class JournalFollower {
                 return;
             }
             position = entry.getEndPosition();
+            if (entry.getEpoch() != seenEpoch && !precedesStart) {
+                seenEpochChecksum = entry.getChecksum();
+            }
             seenEpoch = entry.getEpoch();
             lastProgressNs = loop.getNowNs();
             if (precedesStart) {

@@ -164,6 +164,7 @@ final class GatewayLink {
                     .append(ackEncoder)
                     .linkSequence(linkSequence)
                     .appliedEpoch(replica.getAppliedEpoch())
+                    .appliedEpochChecksum(replica.getEpochChecksum(replica.getAppliedEpoch()))
                     .appliedPosition(replica.getAppliedPosition())
                     .creditPerMs(creditPerMs)
                     .delayUs(Requests.toQueuedUs(nowNs - matchedNs));

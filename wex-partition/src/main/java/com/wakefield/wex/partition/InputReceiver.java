@@ -15,7 +15,6 @@ import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.transport.EventLoop;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,7 @@ final class InputReceiver {
         epoch = openLink.epoch();
         nextLinkSequence = openLink.nextLinkSequence();
         replica.verifySeenEntry(
-                new JournalEnd(openLink.seenEpoch(), openLink.seenPosition()), JournalIndex.UNKNOWN_CHECKSUM);
+                new JournalEnd(openLink.seenEpoch(), openLink.seenPosition()), openLink.seenEpochChecksum());
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
     }
 

@@ -8,7 +8,6 @@ import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
@@ -34,7 +33,8 @@ final class JournalStream {
         boolean isPositionUnverified = subscription.seenEpoch() == 0;
         if (!isPositionUnverified) {
             replica.verifySeenEntry(
-                    new JournalEnd(subscription.seenEpoch(), subscription.position()), JournalIndex.UNKNOWN_CHECKSUM);
+                    new JournalEnd(subscription.seenEpoch(), subscription.position()),
+                    subscription.seenEpochChecksum());
         }
         this.replica = replica;
         this.connection = connection;

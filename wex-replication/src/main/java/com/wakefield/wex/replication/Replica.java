@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.Agent;
@@ -219,11 +218,6 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return !hasLostJournal()
                 && Recoveries.getRecoveryNumber(lastEpoch)
                         > storage.getStartRecord().getRecoveryNumber();
-    }
-
-    /** Like {@link #verifySeenEntry(JournalEnd, int)}, without a checksum. */
-    public void verifySeenEntry(long epoch, JournalEnd seenEnd) {
-        verifySeenEntry(seenEnd, JournalIndex.UNKNOWN_CHECKSUM);
     }
 
     public BackgroundFailures getFailures() {

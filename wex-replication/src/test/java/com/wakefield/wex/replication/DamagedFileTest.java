@@ -2,8 +2,10 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -118,6 +120,32 @@ class DamagedFileTest {
                 .hasSize(3)
                 .contains(names.get(0), "snapshot-backup.tar")
                 .doesNotContain(names.get(1));
+    }
+
+    @Test
+    void shouldRebuildInTheSameProcessWhenAnUnsavedEntryIsDamaged() {
+        TestReplica primary = replicaSet.waitForPrimary();
+        long position = primary.getReplica().getEndPosition();
+        SimulatedNetwork network = replicaSet.getSimulation().getNetwork();
+        replicaSet
+                .getBackups()
+                .forEach(peer -> network.getLink(
+                                primary.getProcess().getHost().getName(),
+                                peer.getProcess().getHost().getName())
+                        .setBlocked(true));
+        replicaSet.appendInput(primary.getReplica());
+        replicaSet.finishBackgroundWork();
+        primary.getDisk()
+                .flipBit(
+                        primary.listFiles("journal-.*log").get(0),
+                        SegmentHeader.LENGTH + position % TestReplicaSet.LOG_SIZES.segmentLength(),
+                        0);
+
+        network.heal();
+
+        assertThat(replicaSet.waitForFailure(primary)).isInstanceOf(DataDeletedException.class);
+        primary.start();
+        replicaSet.assertConvergence();
     }
 
     @Test

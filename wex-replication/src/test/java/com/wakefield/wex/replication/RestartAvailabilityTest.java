@@ -43,8 +43,36 @@ class RestartAvailabilityTest {
     }
 
     @Test
+    void shouldNotVoteAsAProxyForAJournalThatIsBehindTheOtherPeers() {
+        setLinkBlocked(primary, firstBackup, true);
+        setLinkBlocked(secondBackup, firstBackup, true);
+        replicaSet.saveInputs(5);
+        secondBackup.crash();
+        secondBackup.getDisk().wipe();
+        secondBackup.start();
+        // The primary has answered by now, and the restarted replica has none of its entries.
+        replicaSet.waitUntil(() ->
+                secondBackup.getReplica() != null && secondBackup.getReplica().getEpoch() > 0);
+
+        primary.getProcess().pause();
+        setLinkBlocked(secondBackup, firstBackup, false);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(firstBackup.getReplica().getEpoch())
+                .isEqualTo(primary.getReplica().getEpoch());
+        primary.getProcess().resume();
+        setLinkBlocked(primary, firstBackup, false);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls() {
-        replicaSet.getReplicas().forEach(TestReplica::crash);
+        firstBackup.crash();
+        secondBackup.crash();
+        // The longest journal wins the next election.
+        primary.getReplica().sealEntry();
+        replicaSet.finishBackgroundWork();
+        primary.crash();
         primary.getRecordDisk().stallWrites(Duration.ofHours(1).toNanos());
 
         replicaSet.getReplicas().forEach(TestReplica::start);

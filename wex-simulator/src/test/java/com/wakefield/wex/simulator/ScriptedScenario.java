@@ -42,6 +42,22 @@ abstract class ScriptedScenario {
     }
 
     ScriptedScenario(boolean syncBeforeAck) {
+        exchange = new SimulatedExchange(simulation, createParameters(syncBeforeAck));
+        exchange.waitUntilRecovered();
+        cluster = exchange.getCluster();
+        trader = exchange.getTraders().get(0);
+        counterparty = exchange.getTraders().get(1);
+        replicas = cluster.getReplicas(0);
+        gateways = cluster.getNodes(NodeKind.GATEWAY);
+        primary = getReplicas(Node.Role.PRIMARY).get(0);
+        backups = getReplicas(Node.Role.BACKUP);
+        symbol = Symbols.encode(cluster.getListings().get(0).symbol());
+        for (Member member : exchange.getTraders()) {
+            member.setReportListener(report -> reports.add(new Report(member, report.reportType(), report.orderId())));
+        }
+    }
+
+    static RunParameters createParameters(boolean syncBeforeAck) {
         NodeCounts counts = new NodeCounts(1, 2, 1, List.of(1));
         ClusterSettings settings = new ClusterSettings(
                 syncBeforeAck,
@@ -56,20 +72,7 @@ abstract class ScriptedScenario {
                 ClusterSettings.DEFAULTS.feedIntervalMs(),
                 ClusterSettings.DEFAULTS.timeZone());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
-        exchange = new SimulatedExchange(
-                simulation, new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false));
-        exchange.waitUntilRecovered();
-        cluster = exchange.getCluster();
-        trader = exchange.getTraders().get(0);
-        counterparty = exchange.getTraders().get(1);
-        replicas = cluster.getReplicas(0);
-        gateways = cluster.getNodes(NodeKind.GATEWAY);
-        primary = getReplicas(Node.Role.PRIMARY).get(0);
-        backups = getReplicas(Node.Role.BACKUP);
-        symbol = Symbols.encode(cluster.getListings().get(0).symbol());
-        for (Member member : exchange.getTraders()) {
-            member.setReportListener(report -> reports.add(new Report(member, report.reportType(), report.orderId())));
-        }
+        return new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false);
     }
 
     @AfterEach

@@ -73,7 +73,7 @@ class RepeatedRecoveryIT extends SystemTestBase {
     }
 
     @Test
-    void shouldNotReplaceAReplicaWhileAPeerHasLostItsJournal() {
+    void shouldReplaceASecondReplicaOfASetOnlyAfterARecovery() {
         createCluster("--partitions 2 " + OPTIONS);
         findNodes(hasField("name", "replica-0-0").or(hasField("name", "replica-0-1")))
                 .forEach(this::destroyNode);
@@ -82,6 +82,15 @@ class RepeatedRecoveryIT extends SystemTestBase {
 
         startWex("admin replace --dir D replica-0-1 --new-host 127.0.0.2")
                 .expectFailure("until replica-0-0 has recovered its lost journal");
+
+        // With --data-root, the command starts no node.
+        runWex(RECOVER + " --data-root D/data --confirm " + readProposal());
+        WexProcess source = startWex("node --dir D --name replica-0-2");
+        WexProcess peer = startWex("node --dir D --name replica-0-0");
+        source.waitWhileRunning(() -> peer.readErrors().contains("connected to replica 2"));
+        runWex("admin replace --dir D replica-0-1 --new-host 127.0.0.2");
+
+        assertThat(runWex(ORDER)).startsWith("accepted");
     }
 
     private String tradeAndExport() {

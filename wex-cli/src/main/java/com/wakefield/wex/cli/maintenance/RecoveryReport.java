@@ -12,7 +12,6 @@ import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Collections;
@@ -86,8 +85,8 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
         return new RecoveryEvidence(
                 List.copyOf(journals.values()),
                 seenEntries.replies().values().stream()
-                        .map(seen -> new SavedEntry(
-                                new JournalEnd(seen.epoch(), seen.position()), JournalIndex.UNKNOWN_CHECKSUM))
+                        .map(seen ->
+                                new SavedEntry(new JournalEnd(seen.epoch(), seen.position()), seen.epochChecksum()))
                         .toList());
     }
 

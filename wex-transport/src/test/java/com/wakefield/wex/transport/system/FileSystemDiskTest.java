@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +42,13 @@ class FileSystemDiskTest {
 
         assertThat(disk.listFiles()).containsExactly("target");
         assertThat(directory.resolve("target")).hasBinaryContent(new byte[] {7});
+    }
+
+    @Test
+    void shouldNotTakeAnErrorForAMissingFile() throws IOException {
+        Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+
+        assertThatThrownBy(() -> new FileSystemDisk(directory).exists("loop")).isInstanceOf(UncheckedIOException.class);
     }
 
     @Test

@@ -1,0 +1,62 @@
+package com.wakefield.wex.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RollbackScenarioTest {
+    /** The restored set uses the seen epoch's number again, and passes the seen position. */
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY", "PUBLISHER"})
+    void shouldHaltWhenAConsumerReturnsThatHasSeenLostEntries(NodeKind consumerKind) {
+        Simulation simulation = new Simulation(1);
+        try (SimulatedExchange exchange = new SimulatedExchange(simulation, ScriptedScenario.createParameters(true))) {
+            exchange.waitUntilRecovered();
+            SimulatedCluster cluster = exchange.getCluster();
+            List<ClusterNode> replicas = cluster.getReplicas(0);
+            List<SimulatedDisk.Image> images = replicas.stream()
+                    .map(replica -> replica.getDisk().createImage())
+                    .toList();
+            replicas.forEach(ClusterNode::crash);
+            exchange.getMembers().forEach(Member::crash);
+            cluster.getNodes(NodeKind.GATEWAY).get(1).getProcess().pause();
+            replicas.forEach(ClusterNode::start);
+            exchange.getMembers().forEach(Member::start);
+            simulation.runFor(Duration.ofSeconds(10));
+            ClusterNode consumer = cluster.getNodes(consumerKind).get(0);
+            consumer.getProcess().pause();
+            exchange.getProcesses().stream()
+                    .filter(process -> process != consumer)
+                    .forEach(SupervisedProcess::crash);
+            for (ClusterNode replica : replicas) {
+                replica.disableInvariantChecks();
+                replica.getDisk().restoreImage(images.get(replicas.indexOf(replica)));
+                replica.start();
+            }
+            simulation.runFor(Duration.ofSeconds(2));
+            replicas.forEach(replica -> replica.runOnNode(node -> {
+                if (node.getRole() == Node.Role.PRIMARY) {
+                    IntStream.range(0, 1_000)
+                            .forEach(index -> ((ReplicaNode) node).getReplica().sealEntry());
+                }
+            }));
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(replicas).allMatch(ClusterNode::isReady);
+
+            consumer.getProcess().resume();
+
+            assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
+                    .hasStackTraceContaining("the primary of epoch 2 lacks the saved entry of epoch 2");
+        }
+    }
+}
