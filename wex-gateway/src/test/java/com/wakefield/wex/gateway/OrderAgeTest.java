@@ -10,6 +10,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.EventLoop;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,17 @@ class OrderAgeTest {
                         .filter(report -> report.reportType() == ACCEPTED)
                         .count())
                 .isLessThanOrEqualTo(12);
+    }
+
+    /** A probe that waits for the primary to be scheduled must not count as distance, which is excused in orders. */
+    @Test
+    void shouldBoundTheUnnoticedPausesOfAPrimaryWhileMembersAreLoggedIn() {
+        EventLoop loop = exchange.getProcess(exchange.getPrimary(0)).getLoop();
+        assertThat(loop.getMaxSleepNs()).isEqualTo(MILLISECONDS.toNanos(1));
+
+        member.getConnection().close();
+        exchange.runForMs(10);
+        assertThat(loop.getMaxSleepNs()).isGreaterThan(MILLISECONDS.toNanos(1));
     }
 
     @Test

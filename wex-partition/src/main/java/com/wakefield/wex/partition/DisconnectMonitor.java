@@ -75,6 +75,11 @@ final class DisconnectMonitor {
         }
     }
 
+    /** Returns whether this is a primary of whose gateways any has a trading login. */
+    boolean hasLogins() {
+        return !presencesByLoginToken.isEmpty();
+    }
+
     void onLoginPresence(Connection link, LoginPresenceDecoder presence) {
         if (Booleans.decode(presence.connected())) {
             presencesByLoginToken.put(

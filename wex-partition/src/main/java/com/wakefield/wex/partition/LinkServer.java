@@ -48,6 +48,7 @@ final class LinkServer implements Acceptor {
     private final Set<Connection> positionWatchers = new LinkedHashSet<>();
     private final SavedEntriesEncoder positionEncoder = new SavedEntriesEncoder();
     private int activeLinkCount;
+    private int forwarderCount;
     private long deliveredPosition;
 
     LinkServer(
@@ -66,6 +67,8 @@ final class LinkServer implements Acceptor {
         this.stallDetector = new StallDetector(replica);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
         gatewayRoutes.applyConfig(config);
+        // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
+        loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
         loop.createTimer(() -> positionWatchers.forEach(this::sendSavedPosition))
                 .scheduleRepeating(POSITION_INTERVAL_NS);
@@ -167,6 +170,7 @@ final class LinkServer implements Acceptor {
             } else if (journalStream == null && frame.getType() == ForwardLinkDecoder.TEMPLATE_ID) {
                 connections.remove(connection);
                 forwarder = new LinkForwarder(loop, config, node, connection, frame.decode(new ForwardLinkDecoder()));
+                forwarderCount++;
             } else if (journalStream == null && frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
                 journalStream =
                         new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
@@ -191,6 +195,7 @@ final class LinkServer implements Acceptor {
             }
             if (forwarder != null) {
                 forwarder.close();
+                forwarderCount--;
             }
         }
 

@@ -64,7 +64,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 conditions,
                 () -> new PartitionState(matcherExecutor),
                 new Listener());
-        this.sequencer = new Sequencer(loop.getClock(), replica, config, partition);
+        this.sequencer = new Sequencer(loop, replica, config, partition);
         this.commandService = new CommandService(loop, replica, sequencer, config, partition);
         this.marketMonitor = new MarketMonitor(loop, replica);
         this.linkServer = new LinkServer(loop, config, node, replica, sequencer);

@@ -17,7 +17,7 @@ import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.EventLoop;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -44,7 +44,7 @@ final class Sequencer {
 
     private static final long NO_INPUT = Long.MAX_VALUE;
 
-    private final Clock clock;
+    private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
     private final int partition;
@@ -74,8 +74,8 @@ final class Sequencer {
         }
     }
 
-    Sequencer(Clock clock, Replica<PartitionState> replica, ClusterConfig config, int partition) {
-        this.clock = clock;
+    Sequencer(EventLoop loop, Replica<PartitionState> replica, ClusterConfig config, int partition) {
+        this.loop = loop;
         this.replica = replica;
         this.config = config;
         this.partition = partition;
@@ -97,7 +97,7 @@ final class Sequencer {
                     .maxOpenOrdersPerSession(config.settings().maxOpenOrdersPerSession())
                     .rulesVersion(MarketRules.VERSION)
                     .partition(partition);
-            UtcOffsets.forZone(config.settings().timeZone(), clock.getWallClockNs())
+            UtcOffsets.forZone(config.settings().timeZone(), loop.getClock().getWallClockNs())
                     .encode(startDay);
             appendOwnInput(input);
         }
@@ -186,7 +186,7 @@ final class Sequencer {
     /** An input is sequenced when it is appended. A pause of this process since then must not date it later. */
     private void sealEntry() {
         closeRun();
-        replica.sealEntry(firstInputNs == NO_INPUT ? 0 : clock.getMonotonicNs() - lastInputNs);
+        replica.sealEntry(firstInputNs == NO_INPUT ? 0 : loop.getNowNs() - lastInputNs);
         linkInputCount = 0;
         firstInputNs = NO_INPUT;
     }

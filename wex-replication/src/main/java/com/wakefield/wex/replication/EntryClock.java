@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -15,6 +16,8 @@ final class EntryClock {
     /** More than synchronized clocks differ by, as between two primaries. */
     static final long MAX_HIDDEN_STEP_NS = MILLISECONDS.toNanos(100);
 
+    private static final long MAX_MEASUREMENT_NS = MICROSECONDS.toNanos(200);
+
     private static final Logger LOG = LoggerFactory.getLogger(EntryClock.class);
 
     private final EventLoop loop;
@@ -26,17 +29,15 @@ final class EntryClock {
     }
 
     /**
-     * Returns the timestamp of an entry that was completed {@code ageNs} ago, after one with
+     * Returns the timestamp of an entry that was completed {@code ageNs} before the event loop's time, after one with
      * {@code previousTimestampNs}.
      */
     long getTimestampNs(long ageNs, long previousTimestampNs) {
-        long wallClockNs = loop.getClock().getWallClockNs();
-        // The loop's time is free to read, but can be old.
-        if (Math.abs(wallClockNs - loop.getNowNs() - wallClockOffsetNs) > MAX_HIDDEN_STEP_NS) {
-            logStep();
-        }
+        long offsetNs = measureOffsetNs();
+        logStep(offsetNs - wallClockOffsetNs);
+        long wallClockNs = loop.getClock().getMonotonicNs() + offsetNs;
         if (previousTimestampNs - wallClockNs <= MAX_HIDDEN_STEP_NS) {
-            return Math.max(wallClockNs - ageNs, previousTimestampNs);
+            return Math.max(loop.getNowNs() + offsetNs - ageNs, previousTimestampNs);
         }
         LOG.warn(
                 "timestamps go back by {} ms, to the wall clock of this primary",
@@ -44,15 +45,21 @@ final class EntryClock {
         return wallClockNs;
     }
 
-    private void logStep() {
-        long stepNs = measureOffsetNs() - wallClockOffsetNs;
+    private void logStep(long stepNs) {
         if (Math.abs(stepNs) > MAX_HIDDEN_STEP_NS) {
             wallClockOffsetNs += stepNs;
             LOG.warn("the wall clock has stepped by {} ms", NANOSECONDS.toMillis(stepNs));
         }
     }
 
+    /** Repeats a measurement during which the thread may have been descheduled. */
     private long measureOffsetNs() {
-        return loop.getClock().getWallClockNs() - loop.getClock().getMonotonicNs();
+        while (true) {
+            long startNs = loop.getClock().getMonotonicNs();
+            long wallClockNs = loop.getClock().getWallClockNs();
+            if (loop.getClock().getMonotonicNs() - startNs <= MAX_MEASUREMENT_NS) {
+                return wallClockNs - startNs;
+            }
+        }
     }
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class EntryClockTest {
-    private final SimulatedProcess process = new Simulation(1).startProcess("host");
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess process = simulation.startProcess("host");
     private final EntryClock clock = new EntryClock(process.getLoop());
     private final long wallClockNs = process.getLoop().getClock().getWallClockNs();
 
@@ -20,6 +22,14 @@ class EntryClockTest {
 
         assertThat(futureTimestampNs).isEqualTo(wallClockNs + HOURS.toNanos(8));
         assertThat(clock.getTimestampNs(0, futureTimestampNs)).isEqualTo(wallClockNs);
+    }
+
+    @Test
+    void shouldNotDateAnEntryLaterBecauseOfAPauseSinceItsAgeWasMeasured() {
+        process.pause();
+        simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(clock.getTimestampNs(1_000, 0)).isEqualTo(wallClockNs - 1_000);
     }
 
     @Test

@@ -287,7 +287,8 @@ public final class EventLoop implements AutoCloseable {
         }
     }
 
-    private long getMaxSleepNs() {
+    /** Returns the longest sleep of {@link #runUntil}, and so the longest pause that it can take for sleep. */
+    public long getMaxSleepNs() {
         return pauseDetectionCondition != null && pauseDetectionCondition.getAsBoolean()
                 ? PAUSE_DETECTION_INTERVAL_NS
                 : MAX_WAIT_NS;
