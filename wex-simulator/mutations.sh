@@ -335,7 +335,11 @@ test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyO
   'loop.getNowNs() - member.getArrivalNs()' '0'
 test=fix.FailoverTest#shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfterTheTakeover \
   define_mutation trade-an-order-that-a-fix-engine-resends SessionProtocol \
-  'fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs' 'false'
+  'fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs' 'false' \
+  'Headers.getResendAgeNs(fields, gapTimeMs)' '0'
+test=fix.ResentOrderTest#shouldAnswerBusyForALateResendThatKeepsItsSendingTime \
+  define_mutation forget-the-age-of-a-fix-resend SessionProtocol \
+  'Headers.getResendAgeNs(fields, gapTimeMs)' '0'
 test=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
   define_mutation never-hedge ReportSourceSelector \
   'else if (decideHedge())' 'else if (false)'

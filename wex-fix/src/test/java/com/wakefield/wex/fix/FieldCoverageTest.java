@@ -116,7 +116,10 @@ class FieldCoverageTest {
     void shouldCancelAllOrdersWhateverOtherFieldsAMassCancelHas() {
         for (Sample sample : listSamples("q", FIX44Tags.ClOrdID, FIX44Tags.MassCancelRequestType)) {
             sendSample("q", "11=" + createClOrdId() + "|530=7", sample);
-            member.expectMessage("35=r|531=7");
+            member.expectMessage(
+                    sample.text().matches("54=[^1256]")
+                            ? "35=r|531=0|58=unsupported field or value: tag 54 (Side)"
+                            : "35=r|531=7");
         }
     }
 

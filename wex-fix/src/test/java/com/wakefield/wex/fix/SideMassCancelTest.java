@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A mass cancel with a Side. */
 class SideMassCancelTest {
@@ -115,5 +117,27 @@ class SideMassCancelTest {
         member.expectMessage("150=0|55=ZETA");
         member.expectMessage("150=4|55=ZETA");
         member.expectMessage("35=r|533=1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"530=1|55=NONE|54=1, 532=1|5002=10", "530=7|54=3, 5002=106"})
+    void shouldRefuseASymbolOrSideThatNoOrderCanHave(String fields, String expected) {
+        member.send("35=q|11=A|" + fields);
+
+        member.expectMessage("35=r|531=0|" + expected);
+    }
+
+    @Test
+    void shouldTakeASellFromBeforeALostJournalForAPossibleShortSale() {
+        exchange.restartFixShardWithEmptyDisks();
+        member.logOnWithReset();
+        IntStream.range(0, 4).forEach(index -> member.expectMessage("150=0"));
+        member.enterOrder("11=later offer|54=2|44=11");
+
+        member.send("35=q|11=A|530=7|54=5");
+
+        member.expectMessage("150=4|54=2");
+        member.expectMessage("150=4|54=2");
+        member.expectMessage("35=r|533=2");
     }
 }

@@ -10,7 +10,7 @@ public final class Timer {
 
     private final EventLoop loop;
     private final PriorityQueue<Timer> queue;
-    private final Runnable task;
+    private Runnable task;
     private long deadlineNs = NEVER;
     private long intervalNs;
 
@@ -41,6 +41,12 @@ public final class Timer {
 
     public void cancel() {
         deadlineNs = NEVER;
+    }
+
+    /** Cancels the timer for good. It stays queued until its deadline, but no longer keeps its task reachable. */
+    public void dispose() {
+        cancel();
+        task = () -> {};
     }
 
     long getQueuedDeadlineNs() {

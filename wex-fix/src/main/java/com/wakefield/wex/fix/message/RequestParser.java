@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -35,6 +36,7 @@ public final class RequestParser {
     /** Stands in a reply for a symbol that cannot be listed. */
     private static final long INVALID_SYMBOL = Symbols.encode("[N/A]");
 
+    private static final String ORDER_SIDES = "1256";
     private static final String STANDARD_SIDES = "123456789ABCDEFG";
     private static final char SYMBOL_SUFFIX_SEPARATOR = '.';
     private static final String COMMON_STOCK_CFI_PREFIX = "ES";
@@ -45,8 +47,11 @@ public final class RequestParser {
     private final byte[] identifier = new byte[FixRequestInputEncoder.clOrdIdLength()];
     private final StringBuilder symbolText = new StringBuilder();
     private final int tradingDay;
+    private final LongPredicate isListed;
 
-    public RequestParser(int tradingDay) {
+    /** {@code isListed} tests a symbol that no order gateway will see. */
+    public RequestParser(int tradingDay, LongPredicate isListed) {
+        this.isListed = isListed;
         this.tradingDay = tradingDay;
     }
 
@@ -187,14 +192,19 @@ public final class RequestParser {
                 throw InvalidFieldException.forValue(FIX44Tags.Side, "1, 2, 5 or 6");
             }
             input.side((byte) side);
+            if (ORDER_SIDES.indexOf(side) < 0) {
+                refuseAsUnsupported(FIX44Tags.Side);
+            }
         }
-        request.action(Action.MASS_CANCEL)
-                .symbol(
-                        switch (fields.getChar(FIX44Tags.MassCancelRequestType)) {
-                            case MassCancelRequestTypeValues.CancelOrdersForASecurity -> readSymbol(fields);
-                            case MassCancelRequestTypeValues.CancelAllOrders -> Symbols.ALL;
-                            default -> throw InvalidFieldException.forValue(FIX44Tags.MassCancelRequestType, "1 or 7");
-                        });
+        long symbol = switch (fields.getChar(FIX44Tags.MassCancelRequestType)) {
+            case MassCancelRequestTypeValues.CancelOrdersForASecurity -> readSymbol(fields);
+            case MassCancelRequestTypeValues.CancelAllOrders -> Symbols.ALL;
+            default -> throw InvalidFieldException.forValue(FIX44Tags.MassCancelRequestType, "1 or 7");
+        };
+        request.action(Action.MASS_CANCEL).symbol(symbol);
+        if (fields.hasField(FIX44Tags.Side) && symbol != Symbols.ALL && !isListed.test(symbol)) {
+            refuse(Reason.UNKNOWN_SYMBOL, FIX44Tags.Symbol);
+        }
     }
 
     private void parseFlags(Fields fields) {

@@ -55,7 +55,7 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
 
     @Override
     public void onClose() {
-        logonTimer.cancel();
+        logonTimer.dispose();
         server.removeConnection(this);
         if (protocol != null) {
             protocol.onClose();
@@ -125,7 +125,7 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
             refuseLogon(session, String.valueOf(e.getMessage()));
             return;
         }
-        logonTimer.cancel();
+        logonTimer.dispose();
         protocol = new SessionProtocol(server, session, transport);
         protocol.onLogon(logon);
     }

@@ -10,6 +10,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import java.security.MessageDigest;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The reference data that a FIX gateway looks up. */
@@ -26,12 +28,14 @@ public final class FixDirectory {
     private final Map<String, Account> accountsByUsername = new LinkedHashMap<>();
     private final Map<String, MemberRules> rulesByMember;
     private final List<NodeConfig> gateways;
+    private final LongHashSet symbols = new LongHashSet();
 
     public FixDirectory(ClusterConfig config, int shard) {
         this.config = config;
         this.shard = shard;
         this.rulesByMember = config.getMemberRules();
         this.gateways = config.getNodes(NodeKind.GATEWAY);
+        config.listings().forEach(listing -> symbols.add(Symbols.encode(listing.symbol())));
         for (Account account : config.accounts()) {
             if (account.protocol().isFix()) {
                 accountsByUsername.put(account.credentials().username(), account);
@@ -45,6 +49,10 @@ public final class FixDirectory {
 
     int getPartitionCount() {
         return config.getPartitionCount();
+    }
+
+    boolean isListed(long symbol) {
+        return symbols.contains(symbol);
     }
 
     Collection<Account> getAccounts() {

@@ -74,7 +74,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica);
-        this.requestParser = new RequestParser(day.tradingDay());
+        this.requestParser =
+                new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
         this.counters = counters;
         this.blockLoader = blockLoader;

@@ -36,6 +36,17 @@ final class EventIndex {
         lastIndexesByNewsIndex.put(newsIndex, lastIndex);
     }
 
+    /** Removes all entries. A reset under {@link FixFormat#V2} reuses the indexes of the stored messages. */
+    void clear() {
+        entriesByPartition.values().forEach(PagedLongArray::clear);
+    }
+
+    /** Returns whether the messages of a report that the session has applied can be found. */
+    boolean contains(int partition, long reportSequence) {
+        PagedLongArray entries = getEntries(partition);
+        return entries.getLength() > 0 && entries.get(0) <= reportSequence;
+    }
+
     /** Returns the index of a notice's News, or the index from which to search its block for an event. */
     long findFirstIndex(int partition, long reportSequence) {
         PagedLongArray entries = getEntries(partition);

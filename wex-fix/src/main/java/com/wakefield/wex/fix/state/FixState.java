@@ -313,6 +313,9 @@ public final class FixState implements StateMachine {
             boolean resetsSeqNum = Booleans.decode(message.resetSeqNum());
             listener.onLogonReply(session, resetsSeqNum ? 1 : store.getNextSeqNum());
             store.onLogon(resetsSeqNum, format);
+            if (resetsSeqNum && format == FixFormat.V2) {
+                session.events.clear();
+            }
             session.cancelOnDisconnectMs = message.cancelOnDisconnectMs();
             session.gracePeriodStartNs = 0;
         } else if (SessionMessages.isLogonRefusal(message)) {

@@ -44,6 +44,11 @@ final class PagedLongArray {
         }
     }
 
+    void clear() {
+        freePages(0, length + VALUES_PER_PAGE);
+        length = 0;
+    }
+
     static long getPageStart(long index) {
         return index - index % VALUES_PER_PAGE;
     }

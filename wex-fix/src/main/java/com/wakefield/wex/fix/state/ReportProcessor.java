@@ -67,6 +67,10 @@ final class ReportProcessor {
 
     /** Sends {@code dropCopy} the messages that {@code report} has caused in {@code source}, apart from refusals. */
     void copyReport(SessionState source, SessionState dropCopy, ReportDecoder report) {
+        if (!source.events.contains(report.partition(), report.reportSequence())) {
+            onReport(dropCopy, report);
+            return;
+        }
         if (!tryAdvanceStream(dropCopy, report)) {
             return;
         }
@@ -134,7 +138,7 @@ final class ReportProcessor {
             ClOrdIds.copyIdToOrig(order.read(), message);
             ClOrdIds.copyId(pending, order.update());
         }
-        byte side = order.read().side();
+        byte side = SideIndex.getSide(order);
         long index = sendEvent(session, order, isSideCancel);
         if (!session.getIdentity().isDropCopy()) {
             session.events.addEvent(report.partition(), report.reportSequence(), index);

@@ -249,9 +249,10 @@ final class RequestProcessor {
     }
 
     private void onMassCancel(SessionState session, FixRequestInputDecoder input, long key, short reason) {
-        if (reason == NO_REASON && SideCancelProcessor.isSideCancel(input)) {
-            sideCancels.onRequest(session, input, key);
-        } else if (reason == NO_REASON) {
+        if (SideCancelProcessor.isSideCancel(input) && sideCancels.tryStart(session, input, key)) {
+            return;
+        }
+        if (reason == NO_REASON) {
             forward(session, input, key, 0, input.request().symbol());
         } else {
             sendReject(session, input, null, reason);

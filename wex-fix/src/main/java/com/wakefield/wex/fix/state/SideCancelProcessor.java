@@ -2,9 +2,11 @@ package com.wakefield.wex.fix.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import java.util.Arrays;
 
 /** Runs the mass cancels with a Side; see {@link SideCancels}. Each method changes the selected pending request. */
 final class SideCancelProcessor {
@@ -26,16 +28,27 @@ final class SideCancelProcessor {
         return pending.request().action() == Action.CANCEL && pending.msgType() == 0;
     }
 
-    void onRequest(SessionState session, FixRequestInputDecoder input, long clOrdIdKey) {
+    /** Returns false if {@code input} must be refused. Orders prove a symbol that the shard's reference data lacks. */
+    boolean tryStart(SessionState session, FixRequestInputDecoder input, long clOrdIdKey) {
+        if (input.refusalReason() == FixReason.UNSUPPORTED_INSTRUCTION.getCode()) {
+            return false;
+        }
         long symbol = input.request().symbol();
-        long requestId =
-                session.pendingRequests.add(input, clOrdIdKey, 0, symbol).requestId();
+        long requestId = session.getNextRequestId();
+        long[] firstOrderIds = Arrays.stream(
+                        session.sideIndex.removeOrderIds(session.getOwnOrders(), symbol, input.side(), requestId))
+                .filter(firstOrderId -> needsCancel(session, firstOrderId))
+                .toArray();
+        if (input.refusalReason() != 0 && firstOrderIds.length == 0) {
+            return false;
+        }
+        session.pendingRequests.add(input, clOrdIdKey, 0, symbol);
         session.sideCancels.addRequest(requestId);
-        for (long firstOrderId :
-                session.sideIndex.removeOrderIds(session.getOwnOrders(), symbol, input.side(), requestId)) {
+        for (long firstOrderId : firstOrderIds) {
             cancelOrder(session, requestId, firstOrderId);
         }
         answerFinishedRequests(session);
+        return true;
     }
 
     /** An order from before the loss of the journal has been replayed. It precedes every request. */
@@ -66,11 +79,15 @@ final class SideCancelProcessor {
         }
     }
 
-    private void cancelOrder(SessionState session, long requestId, long firstOrderId) {
+    private static boolean needsCancel(SessionState session, long firstOrderId) {
         Order order = session.getOwnOrders().findByFirstOrderId(firstOrderId);
-        if (order != null && order.isOpen() && session.sideCancels.tryAddOrder(requestId, firstOrderId)) {
-            requests.forwardOwnCancel(
-                    session, Action.CANCEL, firstOrderId, order.read().symbol());
-        }
+        return order != null && order.isOpen() && !session.sideCancels.hasOrder(firstOrderId);
+    }
+
+    private void cancelOrder(SessionState session, long requestId, long firstOrderId) {
+        Order order = requireNonNull(session.getOwnOrders().findByFirstOrderId(firstOrderId));
+        session.sideCancels.addOrder(requestId, firstOrderId);
+        requests.forwardOwnCancel(
+                session, Action.CANCEL, firstOrderId, order.read().symbol());
     }
 }

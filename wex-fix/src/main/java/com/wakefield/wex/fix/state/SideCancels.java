@@ -42,14 +42,13 @@ final class SideCancels {
         return progressByRequestId.keySet();
     }
 
-    /** Returns false if the open order {@code firstOrderId} belongs to an earlier mass cancel. */
-    boolean tryAddOrder(long requestId, long firstOrderId) {
-        if (requestIdsByFirstOrderId.contains(firstOrderId)) {
-            return false;
-        }
+    boolean hasOrder(long firstOrderId) {
+        return requestIdsByFirstOrderId.contains(firstOrderId);
+    }
+
+    void addOrder(long requestId, long firstOrderId) {
         requestIdsByFirstOrderId.put(firstOrderId, requestId);
         requireNonNull(progressByRequestId.get(requestId)).openCount++;
-        return true;
     }
 
     void onOrderClosed(long firstOrderId, boolean byMassCancel) {

@@ -16,8 +16,11 @@ import org.agrona.collections.LongArrayList;
  * a session with such mass cancels fills, so a snapshot leaves it out.
  */
 final class SideIndex {
+    /** A sell from before a loss of the journal, which may be a short sale. */
+    private static final char ANY_SELL = '?';
+
     private static final String SIDES =
-            "" + SideValues.Buy + SideValues.Sell + SideValues.SellShort + SideValues.SellShortExempt;
+            "" + SideValues.Buy + SideValues.Sell + SideValues.SellShort + SideValues.SellShortExempt + ANY_SELL;
 
     private final List<Map<Long, LongArrayList>> orderIdsBySideAndSymbol = Stream.<Map<Long, LongArrayList>>generate(
                     LinkedHashMap::new)
@@ -31,7 +34,16 @@ final class SideIndex {
      * Returns whether a mass cancel with {@code side} covers an order with {@code orderSide}. A short sale is a sell.
      */
     static boolean coversSide(int side, int orderSide) {
-        return side == orderSide || (side == SideValues.Sell && orderSide != SideValues.Buy);
+        return side == orderSide
+                || (orderSide == ANY_SELL && side != SideValues.Buy)
+                || (side == SideValues.Sell && orderSide != SideValues.Buy);
+    }
+
+    /** Returns the side of {@code order} for {@link #coversSide}. */
+    static byte getSide(Order order) {
+        return order.read().timeInForce() == 0 && order.read().side() == SideValues.Sell
+                ? (byte) ANY_SELL
+                : order.read().side();
     }
 
     /** Call this after adding an order whose ID is not the newest. */
@@ -68,7 +80,7 @@ final class SideIndex {
             Order order = orders.findByFirstOrderId(orderId);
             if (order != null && order.isOpen()) {
                 orderIdsBySideAndSymbol
-                        .get(SIDES.indexOf(order.read().side()))
+                        .get(SIDES.indexOf(getSide(order)))
                         .computeIfAbsent(order.read().symbol(), unused -> new LongArrayList())
                         .addLong(orderId);
             }

@@ -12,6 +12,8 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.BooleanType;
+import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -150,6 +153,46 @@ class ReleasedFormatTest {
                     .hasSize(1);
             assertThat(shard.formatMessages(session, 2)).last().asString().contains("\001527=12345\001");
         }
+    }
+
+    @Test
+    void shouldCopyEventsAroundAResetThatReusedTheIndexesOfTheFirstRelease() throws IOException {
+        int lateDropCopy = 100;
+        replayJournal(Release.FIRST, false);
+        SessionState buyer = requireNonNull(shard.getState().findSession(BUYER));
+        long memberId = buyer.getIdentity().memberId();
+        applyAcceptance(BUYER, 1);
+        applyResetLogon(BUYER);
+        applyUpgrade(FixFormat.CURRENT);
+        applyAcceptance(BUYER, 2);
+        shard.applyInput(Frame.encodeForVersion(
+                new FixAccountInputEncoder(),
+                ProtocolVersion.CURRENT,
+                account -> account.session(lateDropCopy).memberId(memberId).dropCopy(BooleanType.TRUE)));
+        // These overwrite the slots from before the reset.
+        IntStream.range(0, 1_000).forEach(index -> applyRequest(Action.ENTER, "order-7", "", OrderFlags.NONE));
+
+        applyAcceptance(lateDropCopy, 1);
+        applyAcceptance(lateDropCopy, 2);
+
+        assertThat(shard.formatMessages(lateDropCopy, 1).filter(message -> message.contains("\00135=8\001")))
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("\00117=3-9-1\001"),
+                        second -> assertThat(second).contains("\00117=3-9-2\001"));
+    }
+
+    /** The journal has no report of this partition. */
+    private void applyAcceptance(int receiver, long sequence) {
+        shard.applyReport(
+                receiver,
+                report -> report.reportType(ReportType.ACCEPTED)
+                        .session(BUYER)
+                        .partition(9)
+                        .reportSequence(sequence)
+                        .symbolSequence(sequence)
+                        .firstOrderId(sequence)
+                        .exchangeOrderId(sequence)
+                        .symbol(Symbols.encode("ACME")));
     }
 
     /** Returns the buyer's next MsgSeqNum. */
