@@ -93,6 +93,24 @@ class RepeatedRecoveryIT extends SystemTestBase {
         assertThat(runWex(ORDER)).startsWith("accepted");
     }
 
+    @Test
+    void shouldReplaceTwoFixGatewaysOfAShardOnlyAfterTheThirdHasStartedEmpty() throws IOException {
+        createCluster("--fix-shards 1 " + OPTIONS);
+        String replaceCommand = "admin replace --dir D fix-gateway-0-0 fix-gateway-0-1 --new-host 127.0.0.2";
+        findNodes(hasField("name", "fix-gateway-0-0").or(hasField("name", "fix-gateway-0-1")))
+                .forEach(this::destroyNode);
+        startWex(replaceCommand).expectFailure("cannot replace both");
+
+        findNodes(hasField("name", "fix-gateway-0-2")).forEach(this::destroyNode);
+        for (int index = 0; index < 3; index++) {
+            Files.delete(workingDirectory.resolve("D/started/fix-shard-0." + index));
+        }
+        startWex("node --dir D --name fix-gateway-0-2");
+        waitForNodes(1, hasField("name", "fix-gateway-0-2").and(hasField("role", "recovering")));
+
+        runWex(replaceCommand);
+    }
+
     private String tradeAndExport() {
         runWex("admin open --dir D");
         runWex(ORDER);

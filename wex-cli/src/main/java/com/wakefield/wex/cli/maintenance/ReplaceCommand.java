@@ -5,6 +5,7 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.server.JournalState;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Option;
         })
 public final class ReplaceCommand extends TopologyCommand {
     private static final String LOSS_EXPLANATION =
-            ": a saved entry may be in only those two journals. If both are gone, run 'wex admin recover-partition' for the third replica and start it first";
+            ": a saved entry may be in only those two journals. If both are gone, first start the third after 'wex admin recover-partition', or a FIX gateway as for a halted shard";
 
     @Mixin
     private NodeSelection selection;
@@ -65,7 +66,8 @@ public final class ReplaceCommand extends TopologyCommand {
             AdminClient client, NodeConfig node, List<NodeConfig> peers, List<NodeConfig> selected) {
         Map<NodeConfig, JournalState> states =
                 client.callNodes(peers, JournalState.QUERY, new Empty()).replies();
-        boolean isRecovered = states.values().stream().anyMatch(JournalState::recoverySource);
+        boolean isRecovered = hasAcceptedLoss(
+                node, peers.stream().filter(peer -> !selected.contains(peer)).toList(), states);
         for (NodeConfig peer : peers) {
             if (selected.contains(peer) && !isRecovered) {
                 throw new IllegalArgumentException(
@@ -85,6 +87,16 @@ public final class ReplaceCommand extends TopologyCommand {
                         "--new-host " + newHost + " already runs " + peer.name() + ", a peer of " + node.name());
             }
         }
+    }
+
+    /** Returns whether an operator has given up the lost entries. A FIX shard does that by starting empty. */
+    private static boolean hasAcceptedLoss(
+            NodeConfig node, List<NodeConfig> remainingPeers, Map<NodeConfig, JournalState> states) {
+        return node.kind() == NodeKind.FIX_GATEWAY
+                ? !states.isEmpty()
+                        && states.keySet().containsAll(remainingPeers)
+                        && states.values().stream().allMatch(JournalState::empty)
+                : states.values().stream().anyMatch(JournalState::recoverySource);
     }
 
     private NodeConfig createReplacement(NodeConfig node) {
