@@ -224,7 +224,7 @@ define_mutation match-expired-orders RequestQueue \
 define_mutation mass-cancel-needs-a-new-id RequestQueue \
   'request.firstLoginNumber == 0 &&' ''
 define_mutation retried-mass-cancel-reaches-later-orders LoginHistory \
-  'mark = marks.getLong(index);' ''
+  'index == marks.size() ? currentMark' 'true ? currentMark'
 define_mutation trade-with-covered-orders Matcher \
   '|| state.hasCoveredOrders()' ''
 test=matching.CancelFinalityTest#shouldNotTradeWithOrdersThatAKillSwitchHasYetToRemove \

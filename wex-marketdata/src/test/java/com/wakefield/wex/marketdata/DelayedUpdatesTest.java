@@ -3,10 +3,14 @@ package com.wakefield.wex.marketdata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +93,25 @@ class DelayedUpdatesTest {
 
         assertThat(movesAfterSilence(1_200)).isTrue();
         assertThat(movesAfterSilence(800)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 18, message = "the relays used")
+    void shouldNotReconnectBecauseOfPacketLossAlone() {
+        subscriber = feed.subscribeToAll(0, 1, 100);
+        Stream.of("relay-1-0", "relay-1-1")
+                .forEach(relay -> feed.simulation
+                        .getNetwork()
+                        .getLink(relay, "subscriber")
+                        .setLossProbability(0.3));
+        Set<Endpoint> servers = new HashSet<>();
+
+        for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs += 100) {
+            feed.tradeFor(100);
+            servers.add(subscriber.client.findServer());
+        }
+
+        assertThat(servers).as("the relays used").hasSize(1);
     }
 
     private void subscribeAndResumeTwice() {

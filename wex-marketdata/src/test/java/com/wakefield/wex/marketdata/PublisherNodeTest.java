@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -67,6 +68,22 @@ class PublisherNodeTest {
 
         assertThat(subscriber.staleCount).isPositive().isEqualTo(subscriber.updateCount);
         feed.waitUntil(subscriber::isCurrent);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 19, message = "current one second after the last order")
+    void shouldCatchUpInTimeAfterARestartOfAllPublishers() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+        List<String> publishers = List.of(PUBLISHER, "publisher-0-1");
+        publishers.forEach(name -> feed.getProcess(name).crash());
+        IntStream.range(0, 1_500 * MockPartition.ENTRIES_PER_MS).forEach(index -> feed.partition.appendRandomOrder());
+
+        publishers.forEach(feed::startNode);
+        feed.runFor(1_000);
+
+        assertThat(subscriber.isCurrent())
+                .as("current one second after the last order")
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -1,0 +1,17 @@
+# Bug 19: when all publishers of a partition restart, books are stale for seconds
+
+Status: open.
+
+**Found by.** A documented limit, which an independent tester reproduced.
+
+**Symptom.** A subscriber was current 2.8 s after the last order, with an almost empty journal. Its books were marked stale meanwhile.
+
+**Cause.** Only publishers build books. A new one must start its process, and replay the journal after its checkpoint.
+
+**Attempts.** None since [the warm-up is skipped](../feed-failover.md#not-fixed) in this case. The start of a process alone exceeds the
+limit, so more frequent checkpoints would not keep it. Some running process must already have the books, which is what another publisher is.
+Serving them from a replica would let subscribers delay matching.
+
+**Test.** `PublisherNodeTest.shouldCatchUpInTimeAfterARestartOfAllPublishers`, an expected failure, shows the replay.
+
+**Cost.** None.
