@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,18 @@ class ForgottenOrderTest {
         member.enterOrder("11=B");
         member.sendOrder("11=B|97=Y");
         member.expectMessage("150=I|39=0");
+    }
+
+    @Test
+    void shouldNotAnswerBusyForAResendBeforeItKnowsWhetherTheJournalWasLost() {
+        member.enterOrder("11=A");
+        exchange.restartFixShardWithEmptyDisks();
+        exchange.getProcesses(exchange.getConfig().getNodes(NodeKind.GATEWAY)).forEach(SimulatedProcess::crash);
+        member.logOnWithReset();
+
+        member.sendOrder("11=A|97=Y");
+
+        member.expectMessage("150=8|5002=107");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.client.StreamPosition;
+import com.wakefield.wex.client.StreamPositions;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
@@ -290,14 +291,19 @@ public final class FixState implements StateMachine {
             if (format == FixFormat.V2 && newFormat == FixFormat.V3) {
                 session.getMessageStore().discardUnconfirmedReports();
             } else if (format.isBefore(FixFormat.V4) && newFormat == FixFormat.V4) {
-                // The earlier formats have copied each event when its own session got it.
-                for (StreamPosition position : session.streamPositions.toList()) {
-                    session.dropCopies.forEach(dropCopy -> dropCopy.streamPositions.set(
-                            position.session(), position.partition(), position.lastReportSequence()));
-                }
+                session.dropCopies.forEach(dropCopy -> skipCopiedEvents(session, dropCopy));
             }
         }
         format = newFormat;
+    }
+
+    /** The earlier formats have copied each event when {@code source} got it, if {@code dropCopy} existed by then. */
+    private static void skipCopiedEvents(SessionState source, SessionState dropCopy) {
+        for (StreamPosition end : source.streamPositions.toList()) {
+            boolean hasMissedEvents = dropCopy.missedEnds.get(end.session(), end.partition()) > 0;
+            StreamPositions positions = hasMissedEvents ? dropCopy.rereadEnds : dropCopy.streamPositions;
+            positions.set(end.session(), end.partition(), end.lastReportSequence());
+        }
     }
 
     private void onSessionInput(Frame frame) {
@@ -355,6 +361,12 @@ public final class FixState implements StateMachine {
         SessionState session =
                 addSession(new SessionState.Identity(input.session(), input.memberId(), isDropCopy), timeUs + 1);
         session.ownExecIdCount = format.isBefore(FixFormat.V4) ? 0 : timeUs;
+        if (format.isBefore(FixFormat.V4)) {
+            sessions.stream()
+                    .filter(source -> source.dropCopies.contains(session))
+                    .flatMap(source -> source.streamPositions.toList().stream())
+                    .forEach(end -> session.missedEnds.set(end.session(), end.partition(), end.lastReportSequence()));
+        }
     }
 
     private void onStartDay(FixStartDayInputDecoder input, long timestampNs) {

@@ -40,7 +40,7 @@ final class ReportProcessor {
         if (report.reportSequence() != 0 && !tryAdvanceStream(session, report)) {
             return;
         }
-        if (report.reportSequence() <= session.rereadEnds.get(report.session(), report.partition())) {
+        if (session.isReread(report)) {
             restoreOrder(session.getOrders(report.session()), report);
             return;
         }
@@ -71,7 +71,7 @@ final class ReportProcessor {
             onReport(dropCopy, report);
             return;
         }
-        if (!tryAdvanceStream(dropCopy, report)) {
+        if (!tryAdvanceStream(dropCopy, report) || dropCopy.isReread(report)) {
             return;
         }
         long sequence = report.reportSequence();

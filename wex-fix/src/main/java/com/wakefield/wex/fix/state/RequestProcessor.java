@@ -65,8 +65,9 @@ final class RequestProcessor {
         }
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
-        if (session.hasLostHistory
-                && Booleans.decode(input.possResend())
+        // Busy would say that no earlier copy has taken effect.
+        if (Booleans.decode(input.possResend())
+                && (session.hasLostHistory || (reason == FixReason.BUSY.getCode() && session.mayHaveUnknownOrders()))
                 && !Requests.isCancel(action)
                 && !isBeforeV4()) {
             reason = FixReason.UNVERIFIABLE_RESEND.getCode();

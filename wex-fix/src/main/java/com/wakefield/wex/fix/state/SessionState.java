@@ -24,8 +24,10 @@ public final class SessionState {
     final SideIndex sideIndex = new SideIndex();
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
-    /** The recovery notices up to which a drop copy reads its streams again, only to restore their orders. */
+    /** Up to where a drop copy reads reports that it has already sent, after a recovery or an upgrade. */
     final StreamPositions rereadEnds = new StreamPositions();
+    /** Up to where a drop copy of an earlier format lacks reports, because they preceded its creation. */
+    final StreamPositions missedEnds = new StreamPositions();
 
     long nextInboundSeqNum = 1;
     long unrecordedAliasCount;
@@ -133,6 +135,11 @@ public final class SessionState {
         return streamPositions.get(report.session(), report.partition());
     }
 
+    boolean isReread(ReportDecoder report) {
+        return report.reportSequence() <= rereadEnds.get(report.session(), report.partition())
+                && report.reportSequence() > missedEnds.get(report.session(), report.partition());
+    }
+
     Identity getIdentity() {
         return identity;
     }
@@ -167,6 +174,7 @@ public final class SessionState {
         messageStore.writeTo(output);
         writePositions(streamPositions, output);
         writePositions(rereadEnds, output);
+        writePositions(missedEnds, output);
         output.writeBoolean(awaitsLogin);
         output.writeInt(ordersBySession.size());
         for (int session : ordersBySession.keySet()) {
@@ -195,6 +203,7 @@ public final class SessionState {
         messageStore.readFrom(input);
         readPositions(input, streamPositions);
         readPositions(input, rereadEnds);
+        readPositions(input, missedEnds);
         awaitsLogin = input.readBoolean();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getOrders(input.readInt()).readFrom(input);

@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReleasedFormatTest {
     private static final int BUYER = 3;
     private static final int DROP_COPY = 7;
+    private static final int LATE_DROP_COPY = 100;
 
     private final TestShard shard = new TestShard();
 
@@ -157,28 +158,50 @@ class ReleasedFormatTest {
 
     @Test
     void shouldCopyEventsAroundAResetThatReusedTheIndexesOfTheFirstRelease() throws IOException {
-        int lateDropCopy = 100;
         replayJournal(Release.FIRST, false);
-        SessionState buyer = requireNonNull(shard.getState().findSession(BUYER));
-        long memberId = buyer.getIdentity().memberId();
         applyAcceptance(BUYER, 1);
         applyResetLogon(BUYER);
         applyUpgrade(FixFormat.CURRENT);
         applyAcceptance(BUYER, 2);
-        shard.applyInput(Frame.encodeForVersion(
-                new FixAccountInputEncoder(),
-                ProtocolVersion.CURRENT,
-                account -> account.session(lateDropCopy).memberId(memberId).dropCopy(BooleanType.TRUE)));
+        addLateDropCopy();
         // These overwrite the slots from before the reset.
         IntStream.range(0, 1_000).forEach(index -> applyRequest(Action.ENTER, "order-7", "", OrderFlags.NONE));
 
-        applyAcceptance(lateDropCopy, 1);
-        applyAcceptance(lateDropCopy, 2);
+        applyAcceptance(LATE_DROP_COPY, 1);
+        applyAcceptance(LATE_DROP_COPY, 2);
 
-        assertThat(shard.formatMessages(lateDropCopy, 1).filter(message -> message.contains("\00135=8\001")))
+        assertThat(shard.formatMessages(LATE_DROP_COPY, 1).filter(message -> message.contains("\00135=8\001")))
                 .satisfiesExactly(
                         first -> assertThat(first).contains("\00117=3-9-1\001"),
                         second -> assertThat(second).contains("\00117=3-9-2\001"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldCopyTheEventsThatPrecededADropCopyOfAnEarlierRelease(Release release) throws IOException {
+        replayJournal(release, false);
+        applyAcceptance(BUYER, 1);
+        addLateDropCopy();
+        applyAcceptance(BUYER, 2);
+        applyUpgrade(FixFormat.CURRENT);
+
+        applyAcceptance(LATE_DROP_COPY, 1);
+        applyAcceptance(LATE_DROP_COPY, 2);
+
+        assertThat(shard.formatMessages(LATE_DROP_COPY, 2))
+                .satisfiesExactly(
+                        copied -> assertThat(copied).contains("\00117=3-9-2\001"),
+                        missed -> assertThat(missed).contains("\00117=3-9-1\001"));
+    }
+
+    private void addLateDropCopy() {
+        long memberId = requireNonNull(shard.getState().findSession(BUYER))
+                .getIdentity()
+                .memberId();
+        shard.applyInput(Frame.encodeForVersion(
+                new FixAccountInputEncoder(),
+                ProtocolVersion.CURRENT,
+                account -> account.session(LATE_DROP_COPY).memberId(memberId).dropCopy(BooleanType.TRUE)));
     }
 
     /** The journal has no report of this partition. */

@@ -1,0 +1,16 @@
+# Bug 86: A cancel that names a refused replace finds no order
+
+Status: fixed.
+
+**Found by.** An independent tester of FIX.
+
+**Symptom.** It got "unknown order", and the order stayed open.
+
+**Cause.** A replace with a Reject never reached the state machine. Past a session's limit, only the first 1,000 refused ClOrdIDs were kept.
+
+**Fix.** Both kinds of ClOrdID name their order without being used up, and the newest are kept instead of the first. Beyond those, a
+cancel's OrderID finds the order.
+
+**Test.** `CancelTargetTest`.
+
+**Cost.** One more table entry for each order.
