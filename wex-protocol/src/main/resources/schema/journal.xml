@@ -24,6 +24,9 @@
     <field name="loginNumber" id="3" type="int32"/>
     <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
     <field name="clientId" id="5" type="OptionalInt64" sinceVersion="3" description="As in Login."/>
+    <field name="openingLoginNumber" id="6" type="OptionalInt32" sinceVersion="3" description="As in ResumeStream."/>
+    <field name="closedAgeMs" id="7" type="OptionalInt32" sinceVersion="3"
+      description="If the login's connection has closed while the gateway held this input: the login's age, at least 1."/>
   </sbe:message>
 
   <sbe:message name="OrderInput" id="33">

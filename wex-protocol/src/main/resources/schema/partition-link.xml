@@ -37,6 +37,7 @@
   <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
     <field name="nextReportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
+    <field name="maxReportCount" id="3" type="OptionalInt32" sinceVersion="3" description="Unless 0, limits a long replay's batch."/>
   </sbe:message>
 
   <sbe:message name="UnsubscribeReports" id="54">
@@ -81,6 +82,7 @@
     <field name="timeNs" id="1" type="int64" description="On the sender's monotonic clock."/>
     <field name="maxQueuedNs" id="2" type="int64" description="The longest that the probe can have waited there."/>
     <field name="appliedPosition" id="3" type="OptionalInt64" sinceVersion="3" description="Of a replica."/>
+    <field name="gatewayCount" id="4" type="OptionalUint16" sinceVersion="3" description="Of a primary: the gateways that may be running."/>
   </sbe:message>
 
   <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway or FIX gateway, for the inputs that follow.">

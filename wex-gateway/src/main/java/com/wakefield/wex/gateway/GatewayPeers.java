@@ -82,7 +82,11 @@ final class GatewayPeers {
     }
 
     boolean haveAllReplied() {
-        return streamRecentReplies().count() == peerNodes.size();
+        return countReplies() == peerNodes.size();
+    }
+
+    long countReplies() {
+        return streamRecentReplies().count();
     }
 
     /** Returns whether a peer reaches the primary of {@code partition}, or knows of a gateway that does. */

@@ -45,9 +45,7 @@ final class IsolationDetector {
 
     /** Returns whether the rest of the cluster may have changed its day or its accounts without this gateway. */
     static boolean isIsolated(List<PartitionClient> partitions) {
-        return partitions.stream()
-                .map(PartitionClient::getReachability)
-                .allMatch(reachability -> reachability == Reachability.UNKNOWN || reachability == Reachability.CUT_OFF);
+        return partitions.stream().map(PartitionClient::getReachability).allMatch(Reachability::mayBeCutOff);
     }
 
     private void checkPartitions() {
@@ -87,7 +85,11 @@ final class IsolationDetector {
         if (partition.getOutageDurationNs() < REPLY_TIMEOUT_NS) {
             return Reachability.UNKNOWN;
         }
-        return partition.hasResponsiveReplica() && hasAnyPrimary() ? Reachability.PRESUMED_DOWN : Reachability.CUT_OFF;
+        boolean hasAllRunningGateways =
+                partitions.stream().allMatch(other -> other.getGatewayCount() <= 1 + peers.countReplies());
+        return (partition.hasResponsiveReplica() || hasAllRunningGateways) && hasAnyPrimary()
+                ? Reachability.PRESUMED_DOWN
+                : Reachability.CUT_OFF;
     }
 
     private boolean hasAnyPrimary() {

@@ -3,6 +3,7 @@ package com.wakefield.wex.gateway;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.BiConsumer;
 
 /** The report streams of one login, and where each of them starts. */
 final class LoginStreams {
+    private final EventLoop loop;
     private final MemberConnection member;
     private final int partitionCount;
     private final List<RoutedStream> streams = new ArrayList<>();
@@ -23,7 +25,8 @@ final class LoginStreams {
 
     private record RoutedStream(ReportRouter router, ReportStream stream) {}
 
-    LoginStreams(MemberConnection member, ReplayStart replayStart, int partitionCount) {
+    LoginStreams(EventLoop loop, MemberConnection member, ReplayStart replayStart, int partitionCount) {
+        this.loop = loop;
         this.partitionCount = partitionCount;
         this.member = member;
         this.skipsReports = replayStart == ReplayStart.LOGIN;
@@ -43,7 +46,7 @@ final class LoginStreams {
         List<Integer> sessions = member.getReadableSessions();
         if (sessions.size() > 1 && sessions.contains(session)) {
             added.setMergerInput(mergers.computeIfAbsent(
-                            partition, unused -> new ReportMerger(output, sessions.size() * partitionCount))
+                            partition, unused -> new ReportMerger(loop, output, sessions.size() * partitionCount))
                     .addInput(this::resumeStreams));
         }
         streams.add(new RoutedStream(partition.getReportRouter(), added));

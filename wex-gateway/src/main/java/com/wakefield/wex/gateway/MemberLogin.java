@@ -14,7 +14,6 @@ import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.agrona.DirectBuffer;
 
 /**
  * One login of a session, from its Login message until its connection closes. Once its resume positions have proved
@@ -74,7 +73,7 @@ final class MemberLogin {
                 account.session(), login.loginNumber(), loop.getRandom().nextLong(1, Long.MAX_VALUE), login.clientId());
         this.gracePeriodMs = gracePeriodMs;
         this.startNs = loop.getNowNs();
-        this.streams = new LoginStreams(member, login.replayStart(), partitions.size());
+        this.streams = new LoginStreams(loop, member, login.replayStart(), partitions.size());
         this.output = new MemberOutput(loop, member.getConnection(), id.session(), meter, streams::resumeStreams);
         this.routes = new SessionRoute[partitions.size()];
         this.resumeChecks = new ResumeCheck[partitions.size()];
@@ -126,8 +125,10 @@ final class MemberLogin {
         Arrays.stream(routes).forEach(SessionRoute::close);
         for (PartitionClient partition : partitions) {
             partition.getLogins().setConnected(id, false);
-            if (phase != Phase.ACCEPTED) {
+            if (phase != Phase.ACCEPTED || !isTrading) {
                 partition.getLogins().withdrawInput(id);
+            } else {
+                partition.getLogins().retainInput(id);
             }
         }
         streams.close();
@@ -151,7 +152,7 @@ final class MemberLogin {
     // A status with a lower login number comes from a replica that has not applied this login yet.
     private void onOwnStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
         boolean isConfirmed = routes[partition].isConfirmed();
-        if (phase == Phase.CHECKING_POSITIONS && resumeChecks[partition].showsTakeover(status, id.clientId())) {
+        if (!isConfirmed && resumeChecks[partition].showsTakeover(status, id.clientId())) {
             member.reject(LoginRejectReason.SUPERSEDED, status.loginNumber());
         } else if (status.loginToken() != id.token() && status.loginNumber() >= id.number()) {
             member.reject(
@@ -209,8 +210,10 @@ final class MemberLogin {
         if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(index -> resumeChecks[index].isValid())) {
             phase = Phase.AWAITING_CONFIRMATIONS;
             phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
-            DirectBuffer input = id.encodeInput(gracePeriodMs);
-            partitions.forEach(partition -> partition.getLogins().submitInput(id, input));
+            for (PartitionClient partition : partitions) {
+                int openingLoginNumber = member.getResumePositions().getOpeningLoginNumber(partition.getIndex());
+                partition.getLogins().submitInput(id, id.encodeInput(gracePeriodMs, openingLoginNumber));
+            }
         }
         if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
             acceptLogin();

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 final class PartitionClient implements ReplicaLink.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionClient.class);
 
-    /** A busy host can make all replicas late for a moment. */
-    private static final long MIN_SILENCE_NS = MILLISECONDS.toNanos(100);
+    /** Longer than the interval of the probes on an idle link, plus a failover. */
+    private static final long MIN_SILENCE_NS = MILLISECONDS.toNanos(330);
 
     private static final long ROUTE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
@@ -37,7 +37,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     private final Directory directory;
     private final ReportRouter reportRouter;
     private final QueueDelayController delayController = new QueueDelayController();
-    private final PartitionLogins logins = new PartitionLogins(this);
+    private final PartitionLogins logins;
     private final LongHashSet symbols = new LongHashSet();
     private final InputScheduler scheduler;
     private final ReplicaLinks links;
@@ -54,6 +54,11 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     private long seenEpoch;
     private long seenPosition;
+    private int gatewayCount = Integer.MAX_VALUE;
+
+    /** During an outage, the last time at which the primary is known to have responded. */
+    private long lastContactNs;
+
     private int seenEpochChecksum;
     private Reachability reachability = Reachability.UNKNOWN;
     private long responsivenessChangeNs;
@@ -68,6 +73,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         this.loop = loop;
         this.index = index;
         this.directory = directory;
+        this.logins = new PartitionLogins(loop, this);
         this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
         this.responsivenessChangeNs = loop.getNowNs();
@@ -157,7 +163,7 @@ final class PartitionClient implements ReplicaLink.Listener {
      * Returns whether the partition may be serving later logins, through other gateways, of which this one cannot hear.
      */
     boolean mayServeOnlyOtherGateways() {
-        return getOutageDurationNs() >= MIN_SILENCE_NS && reachability != Reachability.DOWN && !hasResponsiveReplica();
+        return reachability.mayBeCutOff() && loop.getNowNs() - lastContactNs >= MIN_SILENCE_NS;
     }
 
     /** Returns whether the input to which {@link #forward} gave {@code linkSequence} has been matched. */
@@ -221,6 +227,18 @@ final class PartitionClient implements ReplicaLink.Listener {
         scheduler.forwardPendingInputs();
     }
 
+    /** Returns how many gateways the primary had at the last contact, or a number above any if there was none. */
+    int getGatewayCount() {
+        return gatewayCount;
+    }
+
+    @Override
+    public void onGatewayCount(ReplicaLink link, int count) {
+        if (link == primary) {
+            gatewayCount = count;
+        }
+    }
+
     @Override
     public void onStallChange() {
         scheduler.forwardPendingInputs();
@@ -240,7 +258,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         if (preferred == null || preferred == primary || !preferred.isResponsive()) {
             return;
         }
-        if (preferred.getProber().hasAnsweredProbeSince(responsivenessChangeNs)) {
+        if (preferred.getProber().getAnsweredSentNs() > responsivenessChangeNs) {
             updateLinks(true);
         } else {
             preferred.getProber().requestProbe();
@@ -262,6 +280,9 @@ final class PartitionClient implements ReplicaLink.Listener {
     private void updateLinks(boolean leavesLateRoute) {
         long previousEpoch = epoch;
         ReplicaLink previousPrimary = primary;
+        if (previousPrimary != null) {
+            lastContactNs = Math.max(lastContactNs, previousPrimary.getProber().getAnsweredSentNs());
+        }
         // A backup can announce the epoch of a failed election, and then forget it together with its disk.
         epoch = Math.max(Math.max(minEpoch, seenEpoch), links.getEpoch());
         if (previousEpoch != 0 && Recoveries.getRecoveryNumber(epoch) > Recoveries.getRecoveryNumber(previousEpoch)) {

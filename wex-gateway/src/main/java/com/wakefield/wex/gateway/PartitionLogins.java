@@ -1,20 +1,29 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
+import com.wakefield.wex.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** What a gateway has to tell one partition's primary about its logins. */
 final class PartitionLogins {
+    private record UnsentInput(UnsafeBuffer frame, long submissionNs, boolean isClosed) {}
+
+    private final EventLoop loop;
     private final Set<LoginId> connectedLogins = new LinkedHashSet<>();
-    private final Map<LoginId, DirectBuffer> unsentInputs = new LinkedHashMap<>();
+    private final Map<LoginId, UnsentInput> unsentInputs = new LinkedHashMap<>();
     private final PartitionClient partition;
 
-    PartitionLogins(PartitionClient partition) {
+    PartitionLogins(EventLoop loop, PartitionClient partition) {
+        this.loop = loop;
         this.partition = partition;
     }
 
@@ -26,8 +35,8 @@ final class PartitionLogins {
     }
 
     /** Forwards {@code input} as soon as a primary responds. */
-    void submitInput(LoginId login, DirectBuffer input) {
-        unsentInputs.put(login, input);
+    void submitInput(LoginId login, UnsafeBuffer input) {
+        unsentInputs.put(login, new UnsentInput(input, loop.getNowNs(), false));
         forwardInputs();
     }
 
@@ -42,6 +51,12 @@ final class PartitionLogins {
         }
     }
 
+    /** Keeps the input of a login whose connection has closed, because it sets the session's grace period. */
+    void retainInput(LoginId login) {
+        unsentInputs.computeIfPresent(
+                login, (unused, input) -> new UnsentInput(input.frame(), input.submissionNs(), true));
+    }
+
     void withdrawInput(LoginId login) {
         unsentInputs.remove(login);
     }
@@ -53,9 +68,18 @@ final class PartitionLogins {
     /** A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. */
     void forwardInputs() {
         if (partition.hasResponsivePrimary()) {
-            unsentInputs.forEach((login, input) -> partition.forwardLogin(login.session(), input));
+            unsentInputs.forEach(this::forwardInput);
             unsentInputs.clear();
         }
+    }
+
+    private void forwardInput(LoginId login, UnsentInput input) {
+        if (input.isClosed()) {
+            long ageMs = NANOSECONDS.toMillis(loop.getNowNs() - input.submissionNs());
+            new LoginInputEncoder().wrap(input.frame(), Frame.HEADER_LENGTH).closedAgeMs((int)
+                    Math.min(Integer.MAX_VALUE, ageMs + 1));
+        }
+        partition.forwardLogin(login.session(), input.frame());
     }
 
     private void sendPresence(LoginId login, boolean connected) {

@@ -12,11 +12,15 @@ enum Reachability {
     DOWN,
 
     /**
-     * A replica responds, and so does the primary of another partition, but some gateway does not. That gateway and the
-     * other two replicas have failed, or are together on the other side of a cut.
+     * Some gateway does not respond, but another partition's primary does. So does a replica of this partition, or
+     * every gateway that any primary last had.
      */
     PRESUMED_DOWN,
 
     /** Another gateway reaches the primary, or one that does not respond is likelier to reach it than this one. */
-    CUT_OFF
+    CUT_OFF;
+
+    boolean mayBeCutOff() {
+        return this == UNKNOWN || this == CUT_OFF;
+    }
 }

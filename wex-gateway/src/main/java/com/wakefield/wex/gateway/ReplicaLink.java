@@ -48,6 +48,8 @@ final class ReplicaLink implements ConnectionHandler {
 
         void onStallChange();
 
+        void onGatewayCount(ReplicaLink link, int gatewayCount);
+
         void onSymbol(long symbol);
 
         ReportRouter getReportRouter();
@@ -194,6 +196,7 @@ final class ReplicaLink implements ConnectionHandler {
             }
             case LinkProbeReplyDecoder.TEMPLATE_ID -> {
                 frame.decode(probeReplyDecoder);
+                listener.onGatewayCount(this, probeReplyDecoder.gatewayCount());
                 lagDetector.setAppliedPosition(probeReplyDecoder.appliedPosition());
                 prober.onReply(probeReplyDecoder.timeNs(), probeReplyDecoder.maxQueuedNs(), connection.getArrivalNs());
             }

@@ -3,12 +3,15 @@ package com.wakefield.wex.gateway;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,21 +23,37 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReportMerger {
     /** For all streams of a login together. */
-    private static final int MAX_HELD_COUNT = 32 * 1024;
+    private static final int MAX_HELD_COUNT = 1024;
 
     private static final int MIN_STREAM_CAPACITY = 256;
     private static final int HEAP_BYTES_PER_REPORT = 256;
 
+    /** Per iteration of the event loop, in which the orders of other members age. */
+    private static final int MAX_RELEASE_COUNT = 128;
+
     /** The two fills of a trade share a symbolSequence, and the one that added liquidity comes first. */
-    private static final Comparator<HeldReport> SYMBOL_ORDER = Comparator.comparingLong(HeldReport::symbol)
-            .thenComparingLong(HeldReport::symbolSequence)
-            .thenComparingInt(HeldReport::liquidity);
+    private static final Comparator<HeldReport> SYMBOL_ORDER = (first, second) -> {
+        if (first.symbol != second.symbol) {
+            return Long.compare(first.symbol, second.symbol);
+        }
+        return first.symbolSequence == second.symbolSequence
+                ? first.liquidity - second.liquidity
+                : Long.compare(first.symbolSequence, second.symbolSequence);
+    };
+
+    /** The first report of the first input in this order is usually due, if any is. */
+    private static final Comparator<Input> HEAD_ORDER = Comparator.comparingLong(
+                    (Input input) -> input.reports.getFirst().timestampNs)
+            .thenComparingLong(input -> input.reports.getFirst().symbolSequence);
 
     private final MemberOutput output;
+    private final Timer releaseTimer;
+    private final PriorityQueue<Input> uncheckedInputs = new PriorityQueue<>(HEAD_ORDER);
     private final int streamCapacity;
     private final List<Input> inputs = new ArrayList<>();
     private final TreeSet<HeldReport> heldEvents = new TreeSet<>(SYMBOL_ORDER);
     private final ReportDecoder decoder = new ReportDecoder();
+    private boolean hasDueReports;
 
     /** {@code symbolSequence} is 0 unless the report is an event. */
     private record HeldReport(
@@ -54,7 +73,8 @@ final class ReportMerger {
     }
 
     /** {@code streamCount} counts the login's streams in all partitions. */
-    ReportMerger(MemberOutput output, int streamCount) {
+    ReportMerger(EventLoop loop, MemberOutput output, int streamCount) {
+        this.releaseTimer = loop.createTimer(this::releaseReports);
         this.output = output;
         this.streamCapacity = Math.max(MIN_STREAM_CAPACITY, MAX_HELD_COUNT / streamCount);
     }
@@ -67,21 +87,49 @@ final class ReportMerger {
     }
 
     private void releaseReports() {
-        for (boolean hasReleased = true; hasReleased; ) {
-            hasReleased = false;
-            for (Input input : inputs) {
-                while (!input.reports.isEmpty() && isDue(input, input.reports.getFirst())) {
-                    sendReport(input.reports.removeFirst());
-                    hasReleased = true;
-                }
-            }
+        int remainingCount = MAX_RELEASE_COUNT;
+        int sentCount;
+        do {
+            sentCount = sendDueReports(remainingCount);
+            remainingCount -= sentCount;
+        } while (sentCount > 0 && remainingCount > 0);
+        hasDueReports = remainingCount == 0;
+        if (hasDueReports) {
+            // Any delay above 0 ends in a later iteration.
+            releaseTimer.schedule(1);
         }
         for (Input input : inputs) {
-            if (input.full && (input.reports.size() <= streamCapacity / 2 || isFurthestBehind(input))) {
+            if (input.full
+                    && (input.reports.size() <= streamCapacity / 2 || (!hasDueReports && isFurthestBehind(input)))) {
                 input.full = false;
                 input.onCapacityAvailable.run();
             }
         }
+    }
+
+    /**
+     * Sends each input's reports up to its first that is not due, at most {@code maxCount} in all, and returns how
+     * many.
+     */
+    private int sendDueReports(int maxCount) {
+        uncheckedInputs.clear();
+        for (Input input : inputs) {
+            if (!input.reports.isEmpty()) {
+                uncheckedInputs.add(input);
+            }
+        }
+        int count = 0;
+        while (count < maxCount && !uncheckedInputs.isEmpty()) {
+            Input input = uncheckedInputs.remove();
+            if (isDue(input, input.reports.getFirst())) {
+                sendReport(input.reports.removeFirst());
+                count++;
+                if (!input.reports.isEmpty()) {
+                    uncheckedInputs.add(input);
+                }
+            }
+        }
+        return count;
     }
 
     private boolean isDue(Input owner, HeldReport report) {
@@ -155,6 +203,10 @@ final class ReportMerger {
             return !full;
         }
 
+        int getMaxBatchSize() {
+            return Math.max(1, streamCapacity - reports.size());
+        }
+
         long getHeldBytes() {
             return (long) reports.size() * HEAP_BYTES_PER_REPORT;
         }
@@ -184,7 +236,7 @@ final class ReportMerger {
                 heldEvents.add(report);
             }
             receivedSequence = report.reportSequence;
-            full = reports.size() >= streamCapacity && !isFurthestBehind(this);
+            full = reports.size() >= streamCapacity && (hasDueReports || !isFurthestBehind(this));
         }
 
         /** {@code link} has sent report {@code lastSequence}, or a status that names it as the last. */
@@ -193,7 +245,9 @@ final class ReportMerger {
             progress.lastSequence = Math.max(progress.lastSequence, lastSequence);
             progress.gapless |= isStatus;
             announcedSequence = Math.max(announcedSequence, lastSequence);
-            releaseReports();
+            if (!releaseTimer.isScheduled()) {
+                releaseTimer.schedule(0);
+            }
         }
 
         void onReportsSkipped(Connection link) {

@@ -228,7 +228,8 @@ final class ReportRouter {
         source.getConnection()
                 .append(subscribeEncoder)
                 .session(subscription.session)
-                .nextReportSequence(stream.getReplaySequence());
+                .nextReportSequence(stream.getReplaySequence())
+                .maxReportCount(stream.getMaxReplayCount());
     }
 
     private void unsubscribe(ReplicaLink source, Subscription subscription) {

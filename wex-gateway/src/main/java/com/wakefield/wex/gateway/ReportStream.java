@@ -80,6 +80,11 @@ final class ReportStream {
         return hasCapacity() ? nextSequence : NOT_OPEN;
     }
 
+    /** Returns how many reports the stream can take at once, or 0 for any number. */
+    int getMaxReplayCount() {
+        return mergerInput == null ? 0 : mergerInput.getMaxBatchSize();
+    }
+
     /** Delivers a report if it is the next one. Returns false if the stream will need this report again. */
     boolean offer(Frame report, long reportSequence) {
         if (reportSequence == nextSequence && hasCapacity()) {

@@ -52,7 +52,7 @@ final class ResumeCheck {
         if (barrierSequence == UNKNOWN && partition.hasResponsivePrimary()) {
             LoginId staleLogin = new LoginId(stream.getSession(), 0, 0, 0);
             barrierSequence =
-                    partition.forwardLogin(stream.getSession(), staleLogin.encodeInput(CancelOnDisconnect.OFF));
+                    partition.forwardLogin(stream.getSession(), staleLogin.encodeInput(CancelOnDisconnect.OFF, 0));
         } else if (partition.isAcknowledged(barrierSequence)) {
             barrierPosition = Math.min(barrierPosition, partition.getSeenEntry().position());
             partition.getReportRouter().requestStatus(stream);

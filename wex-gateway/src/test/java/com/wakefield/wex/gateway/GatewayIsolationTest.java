@@ -120,6 +120,18 @@ class GatewayIsolationTest {
     }
 
     @Test
+    void shouldKeepAMemberWhenAWholePartitionFailsAfterAGateway() {
+        exchange.getProcess(exchange.addGateway()).crash();
+        TestMember member = exchange.logIn(1);
+        exchange.runForMs(5_000);
+
+        exchange.getReplicas(1).forEach(replica -> exchange.getProcess(replica).crash());
+        exchange.runForMs(10_000);
+
+        assertThat(member.getDisconnectCount()).isZero();
+    }
+
+    @Test
     void shouldAskAnAddedGatewayWhenCutOffTogetherWithOneReplica() {
         exchange.addGateway();
         TestMember member = logInAndEnterOrder(exchange.createOptions(1));

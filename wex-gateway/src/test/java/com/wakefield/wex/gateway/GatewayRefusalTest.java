@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -16,9 +17,12 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway's own BUSY and REJECTED say about the copies of an order on other connections. */
 class GatewayRefusalTest {
@@ -30,9 +34,16 @@ class GatewayRefusalTest {
 
     private final PlainMember member = new PlainMember(exchange, 1);
 
-    @Test
-    void shouldAnswerUnavailableWhileCutOffFromALaterLogin() {
-        exchange.cutLinks(exchange.getGateway(0), exchange.getConfig().getNodes(NodeKind.REPLICA));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldAnswerUnavailableWhileCutOffFromALaterLogin(boolean reachesOneBackup) {
+        List<NodeConfig> replicas = new ArrayList<>(exchange.getConfig().getNodes(NodeKind.REPLICA));
+        if (reachesOneBackup) {
+            NodeConfig backup = exchange.getBackups(0).get(0);
+            replicas.remove(backup);
+            exchange.cutLinks(backup, replicas);
+        }
+        exchange.cutLinks(exchange.getGateway(0), replicas);
         enterOrderThroughOtherGateway();
         exchange.runForMs(350);
 

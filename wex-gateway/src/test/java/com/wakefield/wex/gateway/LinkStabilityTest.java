@@ -28,7 +28,7 @@ class LinkStabilityTest {
                 new Directory(exchange.getConfig()),
                 new HedgeLimiter(1));
         exchange.waitUntil(partition::hasResponsivePrimary);
-        DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(CancelOnDisconnect.OFF);
+        DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(CancelOnDisconnect.OFF, 0);
         Set<ReplicaLink> usedLinks = new LinkedHashSet<>();
         gateway.setIterationListener(() -> usedLinks.add(partition.getPrimary()));
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));

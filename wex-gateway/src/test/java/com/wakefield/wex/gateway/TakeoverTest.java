@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,53 @@ class TakeoverTest {
         exchange.runForMs(4_000);
 
         assertStandbyKeepsTheSession(oldHost);
+    }
+
+    @Test
+    void shouldEndAHostThatReturnsWhileThePartitionsAreDown() {
+        TestMember oldHost = exchange.logIn(1, 0);
+        oldHost.getProcess().pause();
+        oldHost.getProcess().resetConnections(1);
+        oldHost.getSession().massCancel(ACME);
+        TestMember standby = exchange.logIn(1, 1);
+        standby.enter(1_000, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(standby);
+        List.of(0, 1).forEach(exchange::pausePartition);
+
+        oldHost.getProcess().resume();
+        reconnectTwice(oldHost);
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.runForMs(5_000);
+
+        assertThat(standby.getTerminationCause()).isEmpty();
+        assertThat(standby.getReportTypes()).containsExactly(ACCEPTED);
+        assertThat(oldHost.getTerminationCause()).contains("another login took over");
+    }
+
+    @Test
+    void shouldNotEndASuccessorForTheHeldLoginOfAProgramThatHasExited() {
+        List.of(0, 1).forEach(exchange::pausePartition);
+        TestMember firstRun = exchange.logIn(1, 0);
+        reconnectTwice(firstRun);
+        firstRun.getProcess().crash();
+        TestMember successor = exchange.logIn(1, 1);
+        exchange.runForMs(100);
+
+        exchange.getProcess(exchange.getGateway(0)).pause();
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.waitUntil(successor.getSession()::isCaughtUp);
+        exchange.getProcess(exchange.getGateway(0)).resume();
+        exchange.runForMs(5_000);
+
+        assertThat(successor.getTerminationCause()).isEmpty();
+    }
+
+    private void reconnectTwice(TestMember member) {
+        for (int count = 0; count < 2; count++) {
+            exchange.runForMs(500);
+            member.getProcess().resetConnections(1);
+        }
+        exchange.runForMs(500);
     }
 
     private void assertStandbyKeepsTheSession(TestMember oldHost) {

@@ -24,6 +24,11 @@ final class BlockRange {
         return endIndex;
     }
 
+    /** Returns whether the first remaining block of this loaded range holds {@code reportSequence}. */
+    boolean startsWithBlockOf(long reportSequence) {
+        return endIndex - blocks.size() == SessionReports.getBlockIndex(reportSequence);
+    }
+
     /** Returns the position of the next block to load. */
     long getNextPosition() {
         return nextPosition;

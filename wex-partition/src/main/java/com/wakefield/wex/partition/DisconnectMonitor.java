@@ -80,6 +80,10 @@ final class DisconnectMonitor {
         return !presencesByLoginToken.isEmpty();
     }
 
+    boolean isAwaitingGateways() {
+        return loop.getNowNs() < gatewayDeadlineNs;
+    }
+
     void onLoginPresence(Connection link, LoginPresenceDecoder presence) {
         if (Booleans.decode(presence.connected())) {
             presencesByLoginToken.put(
@@ -128,7 +132,7 @@ final class DisconnectMonitor {
     }
 
     private boolean mayBeConnected(int session, int minLoginNumber) {
-        return loop.getNowNs() < gatewayDeadlineNs
+        return isAwaitingGateways()
                 || presencesByLoginToken.values().stream()
                         .anyMatch(
                                 presence -> presence.session() == session && presence.loginNumber() >= minLoginNumber);

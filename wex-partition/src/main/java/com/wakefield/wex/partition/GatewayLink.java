@@ -9,8 +9,6 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkAckEncoder;
-import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
-import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -21,7 +19,6 @@ import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.collections.IntHashSet;
 
@@ -42,7 +39,7 @@ final class GatewayLink {
     private final IntHashSet subscribedSessions = new IntHashSet();
     private final LinkAckEncoder ackEncoder = new LinkAckEncoder();
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
-    private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
+
     private final StallStatusEncoder stallEncoder = new StallStatusEncoder();
     private final Timer wakeUpTimer;
     private long acknowledgedSequence;
@@ -89,8 +86,7 @@ final class GatewayLink {
                 inputReceiver.onOrderInput(frame);
             }
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
-            case LinkProbeDecoder.TEMPLATE_ID ->
-                LinkProber.answerProbe(loop, connection, probeReplyEncoder, replica.getAppliedPosition());
+
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
@@ -133,7 +129,7 @@ final class GatewayLink {
             }
             // The gateway may have ignored the last acknowledgement, which no reports preceded.
             repeatAck();
-            reportSender.requestReplay(session, request.nextReportSequence());
+            reportSender.requestReplay(session, request.nextReportSequence(), request.maxReportCount());
         }
     }
 

@@ -53,6 +53,11 @@ final class GatewayRoutes {
         gatewayCount = config.getNodes(NodeKind.GATEWAY).size();
     }
 
+    /** Returns how many gateways reach this primary, or may still be looking for it. */
+    int countRunningGateways() {
+        return disconnectMonitor.isAwaitingGateways() ? gatewayCount : routesByLinkId.size();
+    }
+
     void onServingRoleChange() {
         routesByLinkId.clear();
         currentConnections.clear();

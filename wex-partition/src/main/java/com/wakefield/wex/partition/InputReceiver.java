@@ -28,6 +28,7 @@ final class InputReceiver {
     private final Replica<PartitionState> replica;
     private final StallDetector stallDetector;
     private final Sequencer sequencer;
+    private final LoginFilter loginFilter;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
@@ -39,7 +40,13 @@ final class InputReceiver {
     private long expectedArrivalNs = Long.MAX_VALUE;
     private boolean refusesOrders;
 
-    InputReceiver(EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, StallDetector stallDetector) {
+    InputReceiver(
+            EventLoop loop,
+            Replica<PartitionState> replica,
+            Sequencer sequencer,
+            StallDetector stallDetector,
+            LoginFilter loginFilter) {
+        this.loginFilter = loginFilter;
         this.loop = loop;
         this.stallDetector = stallDetector;
         orderCopy.wrap(orderBuffer, 0);
@@ -78,7 +85,7 @@ final class InputReceiver {
     void onLoginInput(Frame input) {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
-        append(input);
+        append(replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, loop.getNowNs()) : input);
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.

@@ -111,6 +111,7 @@ final class LinkForwarder implements ConnectionHandler {
         long replyWaitNs = loop.refreshTime() - target.getArrivalNs();
         gateway.append(replyEncoder)
                 .timeNs(reply.timeNs())
+                .gatewayCount(reply.gatewayCount())
                 .appliedPosition(reply.appliedPosition())
                 .maxQueuedNs(reply.maxQueuedNs() + probeWaitNs + replyWaitNs);
         gateway.flushUnlessPaced();

@@ -7,6 +7,8 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -19,6 +21,7 @@ import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +43,7 @@ final class LinkServer implements Acceptor {
     private final ReportSubscriptions subscriptions;
     private final DisconnectMonitor disconnectMonitor;
     private final StallDetector stallDetector;
+    private final LoginFilter loginFilter;
     private final GatewayRoutes gatewayRoutes;
     private final CreditController credit = new CreditController();
     private final List<Connection> connections = new ArrayList<>();
@@ -47,6 +51,7 @@ final class LinkServer implements Acceptor {
     private final List<JournalStream> journalStreams = new ArrayList<>();
     private final Set<Connection> positionWatchers = new LinkedHashSet<>();
     private final SavedEntriesEncoder positionEncoder = new SavedEntriesEncoder();
+    private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
     private int activeLinkCount;
     private int forwarderCount;
     private long deliveredPosition;
@@ -65,6 +70,7 @@ final class LinkServer implements Acceptor {
         this.sequencer = sequencer;
         this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
         this.stallDetector = new StallDetector(replica);
+        this.loginFilter = new LoginFilter(replica);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
         gatewayRoutes.applyConfig(config);
         // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
@@ -163,7 +169,7 @@ final class LinkServer implements Acceptor {
                 forwarder.forwardToTarget(frame);
             } else if (journalStream == null && frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
-                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, stallDetector);
+                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, stallDetector, loginFilter);
                 gatewayLink = new GatewayLink(loop, replica, connection, linkId, receiver, subscriptions);
                 gatewayLinks.add(gatewayLink);
                 onGatewayFrame(gatewayLink, connection, frame);
@@ -200,6 +206,15 @@ final class LinkServer implements Acceptor {
         }
 
         private void onGatewayFrame(GatewayLink link, Connection connection, Frame frame) {
+            if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID) {
+                LinkProber.answerProbe(
+                        loop,
+                        connection,
+                        probeReplyEncoder,
+                        replica.getAppliedPosition(),
+                        gatewayRoutes.countRunningGateways());
+                return;
+            }
             if (frame.getType() == LoginPresenceDecoder.TEMPLATE_ID) {
                 gatewayRoutes.onLoginPresence(connection, frame.decode(new LoginPresenceDecoder()));
                 return;

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class ReportReplayer {
     private final PriorityQueue<Replay> replays =
             new PriorityQueue<>(Comparator.comparingLong(replay -> replay.missingReportCount));
     private final IntHashSet pacedSessions = new IntHashSet();
+    /** By session, the loaded blocks that its last batch had no room for. */
+    private final Int2ObjectHashMap<BlockRange> unsentRanges = new Int2ObjectHashMap<>();
+
     private final DeltaCodec codec = ReportBlock.createCodec();
     private final Timer wakeUpTimer;
     private long nextBlockNs;
@@ -56,6 +60,7 @@ final class ReportReplayer {
         private final long missingReportCount;
         private @Nullable BlockRange range;
         private boolean uncached;
+        private int remainingBlockCount = Integer.MAX_VALUE;
 
         Replay(int session, long firstSequence, long missingReportCount) {
             this.session = session;
@@ -78,12 +83,22 @@ final class ReportReplayer {
         this.wakeUpTimer = loop.createTimer(() -> {});
     }
 
-    /** Queues one batch of reports from {@code nextReportSequence}, which must exist in {@code engine}. */
-    void addReplay(MatchingEngine engine, int session, long nextReportSequence) {
+    /**
+     * Queues one batch of reports from {@code nextReportSequence}, which must exist in {@code engine}. Unless
+     * {@code maxReportCount} is 0, it limits a paced batch to whole blocks within it, or one.
+     */
+    void addReplay(MatchingEngine engine, int session, long nextReportSequence, int maxReportCount) {
         long firstSequence = engine.skipUnusedSequences(session, nextReportSequence);
         long reportCount =
                 Recoveries.getOrdinal(engine.getLastReportSequence(session)) - Recoveries.getOrdinal(firstSequence) + 1;
         Replay replay = new Replay(session, firstSequence, reportCount);
+        BlockRange unsentRange = unsentRanges.remove(session);
+        if (unsentRange != null && unsentRange.startsWithBlockOf(firstSequence)) {
+            replay.range = unsentRange;
+        }
+        if (maxReportCount > 0) {
+            replay.remainingBlockCount = Math.max(1, maxReportCount / ReportBlock.CAPACITY);
+        }
         replays.add(replay);
         if (replay.isPaced()) {
             pacedSessions.add(session);
@@ -93,6 +108,7 @@ final class ReportReplayer {
     void cancelReplays(int session) {
         replays.removeIf(replay -> replay.session == session);
         pacedSessions.remove(session);
+        unsentRanges.remove(session);
         if (loadingReplay != null && loadingReplay.session == session) {
             loadingReplay = null;
         }
@@ -122,8 +138,9 @@ final class ReportReplayer {
                 return false;
             }
             sendBlock(replay, replay.range.getBlocks().remove());
+            replay.remainingBlockCount--;
         }
-        if (replay.range.getBlocks().isEmpty()) {
+        if (replay.range.getBlocks().isEmpty() || replay.remainingBlockCount == 0) {
             replays.remove();
             finishReplay(replay, replay.range);
         }
@@ -189,7 +206,10 @@ final class ReportReplayer {
     private void finishReplay(Replay replay, BlockRange range) {
         pacedSessions.remove(replay.session);
         PartitionState state = replica.getDrainedStateMachine();
-        if (range.getEndIndex() == state.getReports(replay.session).getSealedBlockCount()) {
+        if (!range.getBlocks().isEmpty()) {
+            unsentRanges.put(replay.session, range);
+        } else if (replay.remainingBlockCount > 0
+                && range.getEndIndex() == state.getReports(replay.session).getSealedBlockCount()) {
             sendBlock(replay, state.copyOpenBlock(replay.session));
         }
         endListener.accept(replay.session);

@@ -71,13 +71,13 @@ final class ReportSender {
     }
 
     /** Sends one batch of reports from {@code nextReportSequence}, if there are any, and then the session's status. */
-    void requestReplay(int session, long nextReportSequence) {
+    void requestReplay(int session, long nextReportSequence, int maxReportCount) {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         boolean isCurrent = nextReportSequence > engine.getLastReportSequence(session);
         // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
         sendStatus(session, isCurrent);
         if (!isCurrent) {
-            replayer.addReplay(engine, session, nextReportSequence);
+            replayer.addReplay(engine, session, nextReportSequence, maxReportCount);
         }
     }
 

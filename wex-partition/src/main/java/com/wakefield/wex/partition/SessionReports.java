@@ -17,6 +17,10 @@ final class SessionReports {
     private long sealedBlockCount;
     private long lastBlockPosition;
 
+    static long getBlockIndex(long reportSequence) {
+        return (Recoveries.getOrdinal(reportSequence) - 1) / ReportBlock.CAPACITY;
+    }
+
     long getSealedBlockCount() {
         return sealedBlockCount;
     }
@@ -30,7 +34,7 @@ final class SessionReports {
 
     /** Returns the sealed blocks from the one that holds {@code reportSequence} to the end of its group. */
     BlockRange findBlocks(long reportSequence) {
-        long firstBlockIndex = (Recoveries.getOrdinal(reportSequence) - 1) / ReportBlock.CAPACITY;
+        long firstBlockIndex = getBlockIndex(reportSequence);
         int groupIndex = (int) (firstBlockIndex / BLOCKS_PER_GROUP);
         if (groupIndex < groupEndPositions.size()) {
             return new BlockRange(

@@ -85,17 +85,22 @@ public final class LinkProber {
 
     /** Answers the probe that {@code connection} has just received. */
     public static void answerProbe(EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder) {
-        answerProbe(loop, connection, encoder, 0);
+        answerProbe(loop, connection, encoder, 0, 0);
     }
 
-    /** The same, for a replica that has applied its journal up to {@code appliedPosition}. */
+    /** The same, with the fields that only a replica sets. */
     public static void answerProbe(
-            EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder, long appliedPosition) {
+            EventLoop loop,
+            Connection connection,
+            LinkProbeReplyEncoder encoder,
+            long appliedPosition,
+            int gatewayCount) {
         connection
                 .append(encoder)
                 .timeNs(loop.getNowNs())
                 .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs())
-                .appliedPosition(appliedPosition);
+                .appliedPosition(appliedPosition)
+                .gatewayCount(gatewayCount);
         connection.flushUnlessPaced();
     }
 
@@ -112,9 +117,9 @@ public final class LinkProber {
         return responsive;
     }
 
-    /** Returns whether the peer has answered a probe that was sent after {@code timeNs}. */
-    public boolean hasAnsweredProbeSince(long timeNs) {
-        return answeredSentNs > timeNs;
+    /** Returns when the last answered probe was sent. The peer was alive after that. */
+    public long getAnsweredSentNs() {
+        return answeredSentNs;
     }
 
     /** Returns the time on the peer's clock by which a message sent at {@code sendNs} arrives if it does not queue. */

@@ -1,0 +1,53 @@
+package com.wakefield.wex.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.replication.Replica;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Makes a primary journal without effect a login that another client's has overtaken while it was on its way. */
+final class LoginFilter {
+    private record Arrival(long clientId, long timeNs) {}
+
+    private final Replica<PartitionState> replica;
+    private final LoginInputEncoder staleEncoder = new LoginInputEncoder();
+    private final Frame staleInput = new Frame().wrap(Frame.allocate(staleEncoder), 0);
+
+    /** The last login of each session that arrived while its connection was open. */
+    private final Int2ObjectHashMap<Arrival> arrivalsBySession = new Int2ObjectHashMap<>();
+
+    LoginFilter(Replica<PartitionState> replica) {
+        this.replica = replica;
+    }
+
+    /** Returns {@code input}, which holds {@code login}, or an input with login number 0. */
+    Frame filterInput(Frame input, LoginInputDecoder login, long nowNs) {
+        if (followsTakeover(login) || hasSuccessor(login, nowNs)) {
+            staleEncoder.session(login.session());
+            return staleInput;
+        }
+        if (login.closedAgeMs() == 0 && login.loginNumber() != 0) {
+            arrivalsBySession.put(login.session(), new Arrival(login.clientId(), nowNs));
+        }
+        return input;
+    }
+
+    private boolean followsTakeover(LoginInputDecoder login) {
+        if (login.openingLoginNumber() == 0) {
+            return false;
+        }
+        PartitionState state = replica.getDrainedStateMachine();
+        return state.getEngine().getLoginNumber(login.session()) > login.openingLoginNumber()
+                && state.getClientLogins().getFirstLogin(login.session()).clientId() != login.clientId();
+    }
+
+    private boolean hasSuccessor(LoginInputDecoder login, long nowNs) {
+        Arrival arrival = arrivalsBySession.get(login.session());
+        return arrival != null
+                && (arrival.clientId() != login.clientId() || login.clientId() == 0)
+                && nowNs - arrival.timeNs() < MILLISECONDS.toNanos(login.closedAgeMs());
+    }
+}
