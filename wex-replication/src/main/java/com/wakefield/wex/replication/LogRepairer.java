@@ -101,7 +101,9 @@ final class LogRepairer {
         }
         long limitPosition = Math.max(restoredPosition, requiredPosition);
         long damagedPosition = log.takeDamagedPosition();
-        if (log.getKind() == LogKind.JOURNAL && damagedPosition >= finalPosition.getAsLong()) {
+        if (log.getKind() == LogKind.JOURNAL
+                && damagedPosition >= finalPosition.getAsLong()
+                && !log.mayLastDamageBeTransient()) {
             // Perhaps no peer has this entry, and a primary that cannot send it can save nothing after it.
             throw Journal.createDamageException(damagedPosition);
         }

@@ -81,6 +81,26 @@ class ArchiveFaultTest {
     }
 
     @Test
+    void shouldWaitForAnUnreadableArchiveThatHasTheOnlyCopyOfAnEntry() {
+        TestReplica source = replicaSet.waitForPrimary();
+        List<TestReplica> backups = replicaSet.getBackups();
+        replicas.forEach(TestReplica::crash);
+        source.start();
+        replicaSet.finishBackgroundWork();
+        getArchive(source).setFailingReads(name -> true);
+        for (TestReplica replica : backups) {
+            replica.getDisk().wipe();
+            getArchive(replica).wipe();
+            replica.start();
+        }
+        replicaSet.finishBackgroundWork();
+
+        getArchive(source).setFailingReads(name -> false);
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldMoveNoSegmentUnderABareMountPoint() {
         getArchive(backup).open(ArchiveLocation.OWNER_FILE_NAME).close();
         ArchiveLocation.recordUse(backup.getDisk(), true);

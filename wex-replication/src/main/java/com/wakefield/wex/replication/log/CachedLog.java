@@ -31,6 +31,7 @@ public abstract class CachedLog implements AutoCloseable {
     private long cacheStartPosition;
     private long endPosition;
     private long damagedPosition = NO_DAMAGE;
+    private boolean damageMayBeTransient;
 
     CachedLog(EventLoop loop, Disk disk, LogKind kind, LogSizes sizes, BackgroundFailures failures) {
         this.directory = SegmentDirectory.scanFiles(disk, kind, sizes);
@@ -125,7 +126,17 @@ public abstract class CachedLog implements AutoCloseable {
 
     /** Requests the repair of the record at {@code position}, which is missing or fails its checksum. */
     public final void reportDamage(long position) {
+        reportDamage(position, false);
+    }
+
+    /** {@code mayBeTransient} means that the record may be intact in an archive that is unreadable for now. */
+    final void reportDamage(long position, boolean mayBeTransient) {
         damagedPosition = position;
+        damageMayBeTransient = mayBeTransient;
+    }
+
+    public final boolean mayLastDamageBeTransient() {
+        return damageMayBeTransient;
     }
 
     /** Returns and clears the position last passed to {@link #reportDamage}, or returns a negative number. */

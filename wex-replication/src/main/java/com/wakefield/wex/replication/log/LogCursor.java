@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogCursor {
     private static final long DAMAGE_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
+    private static final int READ_ERROR = -1;
 
     /** Consumes whole, consecutive records. */
     @FunctionalInterface
@@ -103,16 +104,17 @@ public final class LogCursor {
         }
         RecordBuffer destination = loaded;
         nextLoadNs = Long.MAX_VALUE;
-        log.readFiles(files -> destination.load(files, startPosition, limitPosition), 0, this::onLoaded);
+        log.readFiles(files -> destination.load(files, startPosition, limitPosition), READ_ERROR, this::onLoaded);
     }
 
     private void onLoaded(int length) {
-        loadedLength = length;
+        loadedLength = Math.max(0, length);
         nextLoadNs = 0;
         if (length == 0 && position > 0 && position == unverifiedPosition) {
             misaligned = true;
-        } else if (length == 0) {
-            log.reportDamage(position);
+        } else if (length <= 0) {
+            log.reportDamage(
+                    position, length == READ_ERROR && log.getDirectory().mayBeCompressed(position));
             nextLoadNs = loop.getNowNs() + DAMAGE_RETRY_DELAY_NS;
         }
     }
