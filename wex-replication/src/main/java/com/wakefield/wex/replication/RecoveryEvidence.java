@@ -31,7 +31,7 @@ public record RecoveryEvidence(List<JournalSummary> journals, List<SavedEntry> s
         List<Long> positions = new ArrayList<>(journal.savedPositions());
         positions.add(findSecondCopyPosition(journal));
         // Without a record, up to the whole epoch would be given up, although nothing suggests a later primary.
-        if (!journal.hasSavedEndRecord() && getHighestEpoch() == journal.getLastEpoch()) {
+        if (!journal.hasSavedEndRecord() && !showsLaterEpoch(journal)) {
             positions.add(intactPosition);
         }
         // Entries after this position were written by a primary that lacked saved ones, and so prove nothing.
@@ -57,6 +57,17 @@ public record RecoveryEvidence(List<JournalSummary> journals, List<SavedEntry> s
                 .filter(position -> position <= limitPosition)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns whether another primary is known to have followed, or replaced, the last one of {@code journal}. */
+    public boolean showsLaterEpoch(JournalSummary journal) {
+        return getHighestEpoch() > journal.getLastEpoch()
+                || listSavedEntries()
+                        .anyMatch(entry -> entry.getRecoveryNumber()
+                                        == Recoveries.getRecoveryNumber(journal.getLastEpoch())
+                                && (!entry.hasEpochIn(journal.intactEntries())
+                                        || (entry.end().lastEpoch() < journal.getLastEpoch()
+                                                && !journal.intactEntries().contains(entry.end()))));
     }
 
     private Stream<SavedEntry> listSavedEntries() {

@@ -75,6 +75,16 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void shouldShowALaterEpochOnlyWithEvidenceOfIt() {
+        JournalSummary journal = readJournal(oldPrimary);
+
+        assertThat(new RecoveryEvidence(List.of(journal), List.of()).showsLaterEpoch(journal))
+                .isFalse();
+        assertThat(new RecoveryEvidence(List.of(journal), List.of(seenEntry)).showsLaterEpoch(journal))
+                .isTrue();
+    }
+
+    @Test
     void shouldNotTakeAMissingRecordForPositionZero() {
         backups.get(0).getDisk().delete(SavedEndRecord.FILE_NAME);
 

@@ -2,12 +2,19 @@ package com.wakefield.wex.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +116,45 @@ class RepeatedRecoveryIT extends SystemTestBase {
         waitForNodes(1, hasField("name", "fix-gateway-0-2").and(hasField("role", "recovering")));
 
         runWex(replaceCommand);
+    }
+
+    @Test
+    void shouldKeepAWholeJournalOnRequestAndReplaceBothPeersWithoutAQuorum() throws IOException {
+        createCluster(OPTIONS);
+        Path savedEnd = workingDirectory.resolve("D/data/replica-0-2/saved-end");
+        runWex(ORDER);
+        WexProcess.waitUntil(
+                "the order in the journal",
+                () -> runWex("journal dump --dir D --name replica-0-2").contains("enter session=1"));
+        killNodes(findNodes(hasField("kind", "gateway")));
+        // The survivor must not see an election between the kills.
+        List<JsonNode> replicas = findNodes(hasField("kind", "replica"));
+        sendSignal("STOP", List.of(replicas.get(2)));
+        killNodes(replicas);
+        for (int index = 0; index < 2; index++) {
+            IoUtil.delete(workingDirectory.resolve("D/data/replica-0-" + index).toFile(), false);
+        }
+        try (ValueFile file = new ValueFile(new FileSystemDisk(savedEnd.getParent()), "saved-end")) {
+            file.write(LogRecord.HEADER_LENGTH);
+        }
+        Files.delete(savedEnd.resolveSibling("epoch"));
+        String position = Pattern.compile("position (\\d+) may be saved too")
+                .matcher(runWex(RECOVER))
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+
+        runWex(RECOVER + " --data-root D/data --confirm 1:replica-0-2:" + position);
+        runWex("admin replace --dir D replica-0-0 --new-host 127.0.0.2");
+        runWex("admin replace --dir D replica-0-1 --new-host 127.0.0.3");
+        runWex("cluster start --dir D");
+
+        assertThat(runWex("journal dump --dir D --name replica-0-0")).contains("enter session=1");
+        assertThat(loadClusterConfig().getReplicas(0))
+                .extracting(NodeConfig::generation)
+                .containsExactly(2, 2, 1);
+        assertThat(runWex(ORDER)).containsPattern("symbol_sequence=1\\d{11}");
     }
 
     private String tradeAndExport() {

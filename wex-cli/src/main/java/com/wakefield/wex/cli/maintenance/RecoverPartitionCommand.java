@@ -5,15 +5,12 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.ControlInputs;
-import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Node.Role;
-import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,10 +113,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
 
     /** The journals may have lost an earlier recovery, whose numbers members have seen. */
     private int findUsedRecoveryNumber(ReplicaDirectories directories) {
-        int servedNumber = new FileSystemDisk(openLocalDirectory().path())
-                .findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME)
-                .map(records -> StartRecord.readRecoveryNumber(records, directories.identity()))
-                .orElse(0);
+        int servedNumber = directories.readServedRecoveryNumber(openLocalDirectory());
         return Math.max(servedNumber, directories.findHighestRecoveryNumber());
     }
 

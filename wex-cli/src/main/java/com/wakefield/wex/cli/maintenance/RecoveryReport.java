@@ -45,7 +45,9 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
         }
         journals.forEach((replica, journal) -> {
             long savedPosition = getEvidence().findSavedPosition(journal);
-            if (replica.name().equals(plan.sourceName()) && savedPosition != plan.position()) {
+            if (replica.name().equals(plan.sourceName())
+                    && savedPosition != plan.position()
+                    && findMaxPosition(journal) != plan.position()) {
                 throw new IllegalStateException("--confirm " + plan + " does not match the journal of " + replica.name()
                         + ", which is intact and saved to position " + savedPosition
                         + "; run the command without --confirm");
@@ -69,7 +71,20 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
         journals.forEach((replica, journal) ->
                 journal.readError().ifPresent(cause -> output.println(replica.name() + " is unreadable: " + cause)));
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
-        printLosses(output, findSource().getKey().name(), findSource().getValue());
+        JournalSummary source = findSource().getValue();
+        printLosses(output, findSource().getKey().name(), source);
+        if (findMaxPosition(source) > getEvidence().findSavedPosition(source)) {
+            output.println("The entries up to position " + findMaxPosition(source)
+                    + " may be saved too. Confirm that position instead only if the gateways' logs show no primary after epoch "
+                    + source.highestEpoch() + ".");
+        }
+    }
+
+    /** Only an operator can know that the lost replicas elected no primary before they failed. */
+    private long findMaxPosition(JournalSummary journal) {
+        return getEvidence().showsLaterEpoch(journal)
+                ? getEvidence().findSavedPosition(journal)
+                : journal.getIntactPosition();
     }
 
     /**

@@ -3,12 +3,20 @@ package com.wakefield.wex.cli.maintenance;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.server.JournalState;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,8 +42,15 @@ public final class ReplaceCommand extends TopologyCommand {
             description = "The new machine's address, which may be that of the old one.")
     private String newHost;
 
+    @Option(names = "--data-root", paramLabel = "DIR", description = "As given to 'wex admin recover-partition'.")
+    private @Nullable Path dataRoot;
+
     @Override
     protected void runCommand(AdminClient client) throws InterruptedException {
+        if (isRecoveredWithoutQuorum(client)) {
+            replaceLocally();
+            return;
+        }
         List<NodeConfig> selected = selection.selectNodes(client.getDirectory().clusterFile());
         List<NodeConfig> running = new NodeControl(client).findNodes(selected, state -> true);
         if (!running.isEmpty()) {
@@ -54,12 +69,75 @@ public final class ReplaceCommand extends TopologyCommand {
                                     .map(peer -> file.getNode(peer.name()))
                                     .toList(),
                             selected));
-            return file.nodes().stream()
-                    .map(node -> selected.contains(node) ? createReplacement(node) : node)
-                    .toList();
+            return replaceNodes(file, selected);
         });
         startNodes(client, selected.stream().map(NodeConfig::name).toList());
         recordCommand(client);
+    }
+
+    /**
+     * Returns whether no partition has two running replicas, and this host has recovered each selected replica's set.
+     */
+    private boolean isRecoveredWithoutQuorum(AdminClient client) {
+        ClusterDirectory directory = openLocalDirectory();
+        List<NodeConfig> replicas = directory.getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .toList();
+        List<NodeConfig> sources = replicas.stream()
+                .filter(replica -> new ReplicaDirectories(
+                                dataRoot == null ? directory.getDataRoot() : dataRoot,
+                                List.of(replica),
+                                new DataIdentity(
+                                        directory.readDay(), ClusterConfig.formatPartitionName(replica.partition())))
+                        .hasPendingSource(directory))
+                .toList();
+        if (sources.isEmpty()) {
+            return false;
+        }
+        List<NodeConfig> running = new NodeControl(client).findNodes(directory.getNodes(), state -> true);
+        List<Integer> runningPartitions = running.stream()
+                .filter(replicas::contains)
+                .map(NodeConfig::partition)
+                .toList();
+        return Set.copyOf(runningPartitions).size() == runningPartitions.size()
+                && selection.selectNodes(directory.clusterFile()).stream()
+                        .allMatch(node -> replicas.contains(node)
+                                && !running.contains(node)
+                                && !sources.contains(node)
+                                && sources.stream().anyMatch(source -> source.partition() == node.partition()));
+    }
+
+    /** The replicas that could agree on a change are lost, so the other nodes adopt this host's files. */
+    private void replaceLocally() {
+        ClusterDirectory directory = openLocalDirectory();
+        List<NodeConfig> selected = selection.selectNodes(directory.clusterFile());
+        ConfigStore store = new ConfigStore(directory.path());
+        ConfigVersion version = store.loadPublishedVersion();
+        selected.forEach(node ->
+                NodeGroup.findPeers(version.config(), node).forEach(peer -> requireOtherHost(node, peer, selected)));
+        store.storeFiles(store.editFiles(
+                version.files(),
+                Math.max(version.getRevision() + 1, System.currentTimeMillis()),
+                draft -> draft.clusterFile()
+                        .withNodes(replaceNodes(draft.clusterFile(), selected))
+                        .write(draft.path().resolve(ClusterFile.NAME))));
+        printProgress(
+                "no partition has two replicas, so only " + directory.path()
+                        + " has changed; once it has every lost replica's new host, copy it to those hosts, and restart or start all nodes");
+    }
+
+    private List<NodeConfig> replaceNodes(ClusterFile file, List<NodeConfig> selected) {
+        return file.nodes().stream()
+                .map(node -> selected.contains(node) ? createReplacement(node) : node)
+                .toList();
+    }
+
+    private void requireOtherHost(NodeConfig node, NodeConfig peer, List<NodeConfig> selected) {
+        NodeConfig movedPeer = selected.contains(peer) ? createReplacement(peer) : peer;
+        if (movedPeer.host().equalsIgnoreCase(newHost) && !movedPeer.isOnLoopback()) {
+            throw new IllegalArgumentException(
+                    "--new-host " + newHost + " already runs " + peer.name() + ", a peer of " + node.name());
+        }
     }
 
     private void requireIndependentPeers(
@@ -82,10 +160,7 @@ public final class ReplaceCommand extends TopologyCommand {
                 throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
                         + " has recovered its lost journal" + LOSS_EXPLANATION);
             }
-            if (peer.host().equalsIgnoreCase(newHost) && !peer.isOnLoopback()) {
-                throw new IllegalArgumentException(
-                        "--new-host " + newHost + " already runs " + peer.name() + ", a peer of " + node.name());
-            }
+            requireOtherHost(node, peer, selected);
         }
     }
 

@@ -1,11 +1,13 @@
 package com.wakefield.wex.cli.maintenance;
 
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -56,6 +58,23 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                 .mapToInt(RecoveryPlan::recoveryNumber)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the number of the last recovery after which a replica of this host has served, or 0. */
+    int readServedRecoveryNumber(ClusterDirectory cluster) {
+        return new FileSystemDisk(cluster.path())
+                .findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME)
+                .map(records -> StartRecord.readRecoveryNumber(records, identity))
+                .orElse(0);
+    }
+
+    /** Returns whether one of the replicas is the source of a recovery from which its set has yet to resume. */
+    boolean hasPendingSource(ClusterDirectory cluster) {
+        return replicas.stream()
+                .anyMatch(replica -> listPlans(replica)
+                        .anyMatch(plan -> plan.sourceName().equals(replica.name())
+                                && isReplaced(replica, plan)
+                                && plan.recoveryNumber() > readServedRecoveryNumber(cluster)));
     }
 
     /** Returns the plan that has moved some directories, and can be continued for the others. */
