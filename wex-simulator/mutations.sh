@@ -182,7 +182,7 @@ define_mutation journal-resent-inputs-again Sequencer \
   'linkSequence <= link.linkSequence' 'false' \
   'linkSequence != link.linkSequence + 1' 'false'
 define_mutation busy-for-a-possibly-effective-id SessionRoute \
-  'isUnusedId(request, knownDuplicate) ? type' 'true ? type'
+  'isUnusedId(request, knownDuplicate) &&' ''
 define_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
 define_mutation resend-an-id-that-got-busy RetryQueue \
@@ -277,7 +277,7 @@ test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWith
   'encoder.highestSentOrderId(stored.getHighestOrderId());' ''
 test=gateway.ClientLibraryTest#shouldAcceptAnOrderThatFollowsACancelWhileBothAwaitTheLogin \
   define_mutation resend-a-cancel-with-a-later-highest-id RetryQueue \
-  'stored.getHighestOrderId()' 'highestOrderId'
+  'highestSentOrderId(stored.getHighestOrderId())' 'highestSentOrderId(highestOrderId)'
 test=gateway.ClientLibraryTest#shouldMassCancelInAPartitionWhoseMarkIsUnknown \
   define_mutation mass-cancel-without-its-login RetryQueue \
   'encoder.firstLoginNumber(massCancel.firstLoginNumber);' ''
@@ -309,7 +309,7 @@ test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown 
   'pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);' ''
 test=gateway.SlowNetworkTest#shouldNeitherRefuseOrdersNorElectBecauseOfDistance \
   define_mutation count-the-wire-as-waiting LinkProber \
-  '+ (isStarting() ? 0 : estimator.getPathDelayNs())' ''
+  '+ (isStarting() ? 0 : pathDelayNs)' ''
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
   define_mutation sequence-orders-in-a-stall InputReceiver \
   '|| refusesOrders' ''
@@ -358,7 +358,7 @@ test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReache
   'replica.startHandover(bestHop - 1);' ''
 test=gateway.NetworkCutTest#shouldKeepTheMemberWhileAPartitionIsPausedForAllGateways \
   define_mutation move-members-when-a-partition-is-down IsolationDetector \
-  'if (hasReply) {' 'if (hasReply) { if (true) { return true; }'
+  'return Reachability.DOWN;' 'return Reachability.CUT_OFF;'
 test=gateway.NetworkCutTest#shouldCancelThroughABackupWhenThePrimaryIsCutOff \
   define_mutation never-open-a-detour ReplicaLinks \
   'links.add(linkFactory.apply(route));' ''
@@ -392,7 +392,7 @@ test=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOt
   'response.result() != FollowResult.TRUNCATE && prefixLimitPosition' 'prefixLimitPosition'
 test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
   define_mutation keep-members-on-an-isolated-gateway IsolationDetector \
-  '.filter(this::isIsolatedFrom)' '.filter(partition -> false)'
+  'if (reachability == Reachability.CUT_OFF &&' 'if (false &&'
 test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
   define_mutation replay-before-the-login-status ReportSender \
   'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'

@@ -85,9 +85,16 @@ final class IsolationDetector {
         if (partition.getOutageDurationNs() < REPLY_TIMEOUT_NS) {
             return Reachability.UNKNOWN;
         }
-        boolean hasAllRunningGateways =
-                partitions.stream().allMatch(other -> other.getGatewayCount() <= 1 + peers.countReplies());
-        return (partition.hasResponsiveReplica() || hasAllRunningGateways) && hasAnyPrimary()
+        long knownGatewayCount = 1 + peers.countReplies();
+        if (!hasAnyPrimary()
+                || partitions.stream()
+                        .anyMatch(
+                                other -> other.hasResponsivePrimary() && other.getGatewayCount() > knownGatewayCount)) {
+            return Reachability.CUT_OFF;
+        }
+        boolean hadNoOtherGateway =
+                partition.getGatewayCount() != 0 && partition.getGatewayCount() <= knownGatewayCount;
+        return partition.hasResponsiveReplica() || hadNoOtherGateway
                 ? Reachability.PRESUMED_DOWN
                 : Reachability.CUT_OFF;
     }

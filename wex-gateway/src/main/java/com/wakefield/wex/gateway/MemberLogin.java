@@ -227,7 +227,10 @@ final class MemberLogin {
 
     private boolean mayProceedWithout(PartitionClient partition) {
         return switch (partition.getReachability()) {
-            case REACHED -> loop.getNowNs() >= phaseDeadlineNs && partition.getReachedDurationNs() >= PHASE_TIMEOUT_NS;
+            case REACHED ->
+                !resumeChecks[partition.getIndex()].isReportMissing()
+                        && loop.getNowNs() >= phaseDeadlineNs
+                        && partition.getReachedDurationNs() >= PHASE_TIMEOUT_NS;
             case UNKNOWN -> false;
             case DOWN, PRESUMED_DOWN ->
                 phase == Phase.CHECKING_POSITIONS

@@ -54,7 +54,7 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     private long seenEpoch;
     private long seenPosition;
-    private int gatewayCount = Integer.MAX_VALUE;
+    private int gatewayCount;
 
     /** During an outage, the last time at which the primary is known to have responded. */
     private long lastContactNs;
@@ -227,7 +227,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         scheduler.forwardPendingInputs();
     }
 
-    /** Returns how many gateways the primary had at the last contact, or a number above any if there was none. */
+    /** Returns how many gateways the primary had at the last contact, or 0 if that is unknown. */
     int getGatewayCount() {
         return gatewayCount;
     }

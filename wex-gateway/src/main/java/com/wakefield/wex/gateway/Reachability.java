@@ -12,8 +12,8 @@ enum Reachability {
     DOWN,
 
     /**
-     * Some gateway does not respond, but another partition's primary does. So does a replica of this partition, or
-     * every gateway that any primary last had.
+     * Some gateway is silent, also towards the other partitions' primaries. A replica of this partition responds, or
+     * that gateway was silent before the outage.
      */
     PRESUMED_DOWN,
 

@@ -28,6 +28,11 @@ final class ResumeCheck {
         this.valid = reportSequence == 0 && openingLoginNumber == 0;
     }
 
+    /** Returns whether the replicas that have answered lack the report. */
+    boolean isReportMissing() {
+        return needsBarrier;
+    }
+
     boolean isValid() {
         return valid;
     }

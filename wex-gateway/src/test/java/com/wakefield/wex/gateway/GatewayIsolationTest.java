@@ -14,6 +14,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -129,6 +130,32 @@ class GatewayIsolationTest {
         exchange.runForMs(10_000);
 
         assertThat(member.getDisconnectCount()).isZero();
+    }
+
+    @Test
+    void shouldMoveAMemberWhenAnotherPrimaryHearsFromTheSilentGateway() {
+        TestMember member = logInAndEnterOrder(exchange.createOptions(1));
+        exchange.runForMs(1_000);
+
+        exchange.cutLinks(gateway, List.of(exchange.getGateway(1)));
+        exchange.cutLinks(gateway, exchange.getBackups(0));
+        exchange.cutLinks(exchange.getPrimary(0), exchange.getBackups(0));
+
+        assertOrderIsCanceledWithinMs(member, 1_500);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 3, message = "CANCELED")
+    void shouldMoveAMemberWhenEachSideOfASplitHasOnePartition() {
+        TestMember member = logInAndEnterOrder(exchange.createOptions(1));
+        List<NodeConfig> otherSide = new ArrayList<>(exchange.getBackups(0));
+        otherSide.add(exchange.getGateway(1));
+
+        exchange.getConfig().nodes().stream()
+                .filter(node -> !otherSide.contains(node))
+                .forEach(node -> exchange.cutLinks(node, otherSide));
+
+        assertOrderIsCanceledWithinMs(member, 8_000);
     }
 
     @Test

@@ -46,6 +46,20 @@ class GracePeriodTest {
     }
 
     @Test
+    void shouldCancelDespiteALoginThatIsRejectedAfterASlowSync() {
+        enterOrder(3_000).getConnection().close();
+        exchange.getReplicas(0)
+                .forEach(replica ->
+                        exchange.getProcess(replica).getHost().getDisk("data").stallSyncs(MILLISECONDS.toNanos(700)));
+
+        RawConnection connection = sendLogin(2, 0, 0, 1_000);
+        exchange.runForMs(7_000);
+
+        assertThat(connection.getCloseText()).contains("INVALID_RESUME_POSITION");
+        assertThat(dropCopy.getReportTypes()).startsWith(ACCEPTED, CANCELED);
+    }
+
+    @Test
     void shouldKeepTheOrdersOfALoginThatWaitsForASlowSync() {
         PlainMember member = enterOrder(2_000);
         List<NodeConfig> backups = exchange.getBackups(0);

@@ -30,11 +30,15 @@ final class GatewayRoutes {
     /** Gateways also try a backup during a mere delay, and return when it ends. */
     private static final int HANDOVER_CHECK_COUNT = 3;
 
+    /** Twice the interval of an idle gateway's probes. */
+    private static final long MAX_SILENCE_NS = MILLISECONDS.toNanos(400);
+
     private static final int DIRECT = 0;
 
     /** {@code firstHop} is as in {@code OpenLink}. */
     private record Route(Connection connection, long openNumber, int firstHop) {}
 
+    private final EventLoop loop;
     private final Replica<?> replica;
     private final DisconnectMonitor disconnectMonitor;
     private final Timer checkTimer;
@@ -44,6 +48,7 @@ final class GatewayRoutes {
     private int gatewayCount;
 
     GatewayRoutes(EventLoop loop, Replica<?> replica, DisconnectMonitor disconnectMonitor) {
+        this.loop = loop;
         this.replica = replica;
         this.disconnectMonitor = disconnectMonitor;
         this.checkTimer = loop.createTimer(this::handOverIfUnreachable);
@@ -53,9 +58,13 @@ final class GatewayRoutes {
         gatewayCount = config.getNodes(NodeKind.GATEWAY).size();
     }
 
-    /** Returns how many gateways reach this primary, or may still be looking for it. */
+    /** Returns how many gateways this primary has recently heard from, or 0 while any may still be looking for it. */
     int countRunningGateways() {
-        return disconnectMonitor.isAwaitingGateways() ? gatewayCount : routesByLinkId.size();
+        int count = 0;
+        for (Connection connection : currentConnections) {
+            count += loop.getNowNs() - connection.getLastFrameNs() < MAX_SILENCE_NS ? 1 : 0;
+        }
+        return disconnectMonitor.isAwaitingGateways() ? 0 : count;
     }
 
     void onServingRoleChange() {

@@ -77,7 +77,8 @@ class ClientScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofMillis(500));
 
         trader.getProcess().resume();
-        simulation.runFor(Duration.ofMillis(500));
+        // Less than the timeout after which a gateway restarts a replay that does not advance.
+        simulation.runFor(Duration.ofMillis(150));
 
         assertThat(getReportTypes(trader, lastOrder)).containsExactly(ACCEPTED, FILLED);
     }
