@@ -16,11 +16,13 @@ final class DeletionDetector {
 
     private final ReplicaState state;
     private final Storage<?> storage;
+    private final PeerSet peerSet;
     private final Worker worker;
     private boolean checking;
 
-    DeletionDetector(EventLoop loop, ReplicaState state, Storage<?> storage) {
+    DeletionDetector(EventLoop loop, ReplicaState state, PeerSet peerSet, Storage<?> storage) {
         this.state = state;
+        this.peerSet = peerSet;
         this.storage = storage;
         this.worker = loop.createWorker("deletion-detector");
         loop.createTimer(this::startCheck).scheduleRepeating(CHECK_INTERVAL_NS);
@@ -29,17 +31,31 @@ final class DeletionDetector {
     private void startCheck() {
         if (!checking) {
             checking = true;
-            storage.getFailures().submit(Job.READ, worker, this::findDeletion, this::onChecked, () -> checking = false);
+            // Without a primary to fetch them from, the set may need the entries that a read error has hidden.
+            boolean retriesRead = state.isRecovering()
+                    && storage.getJournal().wasShortenedByReadError()
+                    && peerSet.findPrimary() == null;
+            long endPosition = storage.getJournal().getEndPosition();
+            storage.getFailures()
+                    .submit(
+                            Job.READ,
+                            worker,
+                            () -> findDeletion(retriesRead, endPosition),
+                            this::onChecked,
+                            () -> checking = false);
         }
     }
 
-    private Optional<DataDeletedException> findDeletion() {
+    private Optional<DataDeletedException> findDeletion(boolean retriesRead, long endPosition) {
         try {
             state.requireLinked();
             storage.getSyncer().requireLinked();
             storage.getSavedEndRecord().requireLinked();
             storage.getJournal().requireLinked();
             storage.getOutputLog().requireLinked();
+            if (retriesRead) {
+                storage.getJournal().retryFailedRead(endPosition);
+            }
             return Optional.empty();
         } catch (DataDeletedException e) {
             return Optional.of(e);

@@ -79,7 +79,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         this.listener = listener;
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
 
-        new DeletionDetector(loop, state, storage);
+        new DeletionDetector(loop, state, peerSet, storage);
         peerSet.start();
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
     }

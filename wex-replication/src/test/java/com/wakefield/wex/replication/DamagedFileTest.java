@@ -72,7 +72,12 @@ class DamagedFileTest {
 
         assertThat(replicaSet.getReplicas()).noneMatch(TestReplica::isServing);
         replicaSet.getReplicas().forEach(replica -> replica.getDisk().setFailingReads(name -> false));
-        replicaSet.restartAll();
+        for (TestReplica replica : replicaSet.getReplicas()) {
+            if (replica != backup) {
+                assertThat(replicaSet.waitForFailure(replica)).isInstanceOf(DataDeletedException.class);
+                replica.start();
+            }
+        }
         replicaSet.assertConvergence();
     }
 

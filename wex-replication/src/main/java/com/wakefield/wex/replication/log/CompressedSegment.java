@@ -83,7 +83,7 @@ final class CompressedSegment implements AutoCloseable {
     boolean copyIntactBlocks(DiskFile target) {
         boolean complete = true;
         for (int blockNumber = 0; blockNumber < index.getBlockCount(); blockNumber++) {
-            int length = loadBlock(blockNumber);
+            int length = loadBlockIfReadable(blockNumber);
             complete &= length > 0;
             target.write(ByteBuffer.wrap(block, 0, length), (long) blockNumber * BlockIndex.BLOCK_LENGTH);
         }
@@ -96,7 +96,15 @@ final class CompressedSegment implements AutoCloseable {
         file.close();
     }
 
-    /** Returns the uncompressed length of the block, or 0 if it is damaged or unreadable. */
+    private int loadBlockIfReadable(int blockNumber) {
+        try {
+            return loadBlock(blockNumber);
+        } catch (UncheckedIOException e) {
+            return 0;
+        }
+    }
+
+    /** Returns the uncompressed length of the block, or 0 if it is damaged. */
     private int loadBlock(int blockNumber) {
         if (blockNumber != loadedBlockNumber) {
             int fileOffset = index.getStartOffset(blockNumber);
@@ -104,7 +112,7 @@ final class CompressedSegment implements AutoCloseable {
                 int frameLength =
                         file.read(ByteBuffer.wrap(frame, 0, index.getEndOffset(blockNumber) - fileOffset), fileOffset);
                 loadedLength = decompressor.decompressByteArray(block, 0, block.length, frame, 0, frameLength);
-            } catch (ZstdException | UncheckedIOException e) {
+            } catch (ZstdException e) {
                 loadedLength = 0;
             }
             loadedBlockNumber = blockNumber;

@@ -10,6 +10,7 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ public final class Journal extends CachedLog {
     private JournalIndex index;
     private int openPayloadLength;
     private long lastTimestampNs;
-    private boolean shortenedByReadError;
+    private Optional<String> readError = Optional.empty();
 
     /**
      * Opens the journal, extending {@code index} with the intact entries on disk that follow it.
@@ -59,7 +60,7 @@ public final class Journal extends CachedLog {
             }
         } catch (UncheckedIOException e) {
             LOG.warn("the journal is unreadable from position {}: {}", index.getEndPosition(), e.getMessage());
-            shortenedByReadError = true;
+            readError = Optional.of(String.valueOf(e.getMessage()));
         }
         resetEndPosition(index.getEndPosition());
         rewriteEntries(durablePosition);
@@ -83,7 +84,18 @@ public final class Journal extends CachedLog {
 
     /** Returns whether entries may follow those that were readable when this journal was opened. */
     public boolean wasShortenedByReadError() {
-        return shortenedByReadError;
+        return readError.isPresent();
+    }
+
+    /**
+     * Throws a {@link DataDeletedException} if a read at {@code endPosition} succeeds, so that a new replica reads on.
+     */
+    public void retryFailedRead(long endPosition) {
+        try (SegmentFiles files = openFiles()) {
+            new RecordBuffer(RecordBuffer.BATCH_LENGTH).load(files, endPosition, Long.MAX_VALUE);
+        }
+        throw new DataDeletedException(
+                "the journal was loaded only up to an error that has ended: " + readError.orElseThrow());
     }
 
     public JournalIndex getIndex() {
