@@ -2,6 +2,7 @@ package com.wakefield.wex.admin;
 
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
+import java.util.List;
 
 /**
  * The operations that distribute the configuration. It is a Paxos register whose acceptors are the replicas. Nodes
@@ -32,6 +33,13 @@ public final class ConfigOperations {
     /** Stores and applies files that the acceptors have chosen, unless the node has newer ones. */
     public static final Operation<ConfigFiles, Empty> STORE =
             new Operation<>("commit-config", ConfigFiles.class, Empty.class);
+
+    /** Returns which of an outdated directory's files were never in force, and so are edits. */
+    public static final Operation<ConfigFiles, FileNames> FIND_EDITS =
+            new Operation<>("find-edits", ConfigFiles.class, FileNames.class);
+
+    /** The reply to {@link #FIND_EDITS}. */
+    public record FileNames(List<String> names) {}
 
     /**
      * The reply to {@link #READ_ACCEPTED}. Unless {@code stored}, the files' change is in progress or was interrupted.

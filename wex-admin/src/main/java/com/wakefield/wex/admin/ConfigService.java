@@ -121,7 +121,16 @@ public final class ConfigService {
                 ConfigOperations.RESERVE, (operator, request) -> acceptor.reserveRevision(request.revision()));
         registry.register(ConfigOperations.READ_ACCEPTED, (operator, request) -> acceptor.getAcceptedFiles());
         registry.register(ConfigOperations.ACCEPT, (operator, files) -> acceptor.acceptFiles(files));
+        registry.register(ConfigOperations.FIND_EDITS, (operator, files) -> findEdits(files));
         registry.registerAsync(ConfigOperations.STORE, this::storeFiles);
+    }
+
+    private ConfigOperations.FileNames findEdits(ConfigFiles files) {
+        try {
+            return new ConfigOperations.FileNames(store.listNamesNotInHistory(files));
+        } catch (UncheckedIOException e) {
+            throw new OperationException("cannot read the replaced files: " + e.getMessage(), e);
+        }
     }
 
     private void installFiles(ConfigFiles files, String source) {

@@ -254,6 +254,14 @@ public record ClusterConfig(
                         "member", List.of(), getMemberRules().keySet()));
     }
 
+    /** Returns the recovery number whose ranges the day starts in. It is 0 unless the date has begun before. */
+    public int getFirstRecoveryNumber() {
+        return startOfDayCommands.stream()
+                .filter(command -> command.action() == MarketCommand.Action.RENUMBER)
+                .mapToInt(command -> Integer.parseInt(command.target()))
+                .reduce(0, Math::max);
+    }
+
     /** Returns whether a matcher that lists {@code symbol} during the day must halt it. */
     public boolean isListedAsHalted(String symbol) {
         return renamedSymbols.stream()

@@ -1,6 +1,7 @@
 package com.wakefield.wex.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -77,11 +79,11 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     }
 
     /**
-     * Like {@link #loadConfig()} for the CSV files of {@code filesPath}, but disabled members get passwords that no
-     * client has, whatever its protocol.
+     * Like {@link #loadConfig()} for the CSV files of {@code filesPath} and the passwords of {@code secretsPath}, but
+     * disabled members get passwords that no client has, whatever its protocol.
      */
-    ClusterConfig loadNodeConfig(Path filesPath) {
-        List<Account> accounts = CredentialsFile.read(filesPath.resolve(CredentialsFile.NAME));
+    ClusterConfig loadNodeConfig(Path filesPath, Path secretsPath) {
+        List<Account> accounts = readAccounts(filesPath, secretsPath);
         Set<String> disabledMembers = DisabledMembersFile.read(filesPath, accounts);
         String unknownPassword = deriveSecret("wex-disabled-member");
         return loadConfigWith(
@@ -91,6 +93,26 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
                                 ? account.withPassword(unknownPassword)
                                 : account)
                         .toList());
+    }
+
+    private static List<Account> readAccounts(Path filesPath, Path secretsPath) {
+        List<Account> accounts = CredentialsFile.read(filesPath.resolve(CredentialsFile.NAME));
+        if (secretsPath.equals(filesPath)) {
+            return accounts;
+        }
+        Map<Integer, Account> editedAccounts = CredentialsFile.read(secretsPath.resolve(CredentialsFile.NAME)).stream()
+                .collect(toMap(Account::session, account -> account));
+        return accounts.stream()
+                .map(account -> {
+                    Account edited = editedAccounts.getOrDefault(account.session(), account);
+                    boolean isSameLogin = edited.protocol() == account.protocol()
+                            && edited.member().equals(account.member())
+                            && edited.credentials()
+                                    .username()
+                                    .equals(account.credentials().username());
+                    return isSameLogin ? edited : account;
+                })
+                .toList();
     }
 
     private ClusterConfig loadConfigWith(Path filesPath, List<Account> accounts) {

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toMap;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +38,8 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     private static final Pattern DATA_ROOT_LINE = Pattern.compile("(?m)^\\h*[\"']?data_root[\"']?\\h*=.*\\R");
     private static final Pattern DAY_COUNTER_LINE =
             Pattern.compile("(?m)^\\h*[\"']?day_counter[\"']?\\h*=\\h*(\\d{1,9})\\b");
+    private static final Pattern CLUSTER_ID_LINE =
+            Pattern.compile("(?m)^\\h*[\"']?cluster_id[\"']?\\h*=\\h*[\"'](\\p{XDigit}{16})");
     private static final Set<String> SECRET_NAMES = Set.of(CredentialsFile.NAME, OperatorsFile.NAME);
 
     public ConfigFiles {
@@ -45,6 +49,12 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     /** Returns the position of these files among the cluster's configurations. */
     public ConfigOrdinal toOrdinal() {
         return parseOrdinal(textsByName.getOrDefault(ClusterFile.NAME, ""), revision);
+    }
+
+    public ConfigFiles withClusterFileOf(ConfigFiles other) {
+        Map<String, String> texts = new HashMap<>(textsByName);
+        texts.put(ClusterFile.NAME, other.textsByName.getOrDefault(ClusterFile.NAME, ""));
+        return new ConfigFiles(revision, texts);
     }
 
     /** Returns the names of the files that differ in {@code other}. */
@@ -76,6 +86,14 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     static ConfigOrdinal readOrdinal(Path directory) {
         return parseOrdinal(
                 tryReadSharedText(directory.resolve(ClusterFile.NAME)).orElse(""), readRevision(directory));
+    }
+
+    /** Works on files that are half edited. */
+    static Optional<String> readClusterId(Path directory) {
+        return tryReadSharedText(directory.resolve(ClusterFile.NAME))
+                .map(CLUSTER_ID_LINE::matcher)
+                .filter(Matcher::find)
+                .map(line -> line.group(1).toLowerCase(Locale.ROOT));
     }
 
     static ConfigFiles read(Path directory) {

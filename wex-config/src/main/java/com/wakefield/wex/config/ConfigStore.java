@@ -62,7 +62,8 @@ public final class ConfigStore {
 
     /**
      * Returns the configuration in force: the published files, or the editable ones until there is a published copy.
-     * Its settings, TLS and addresses are those of this host's cluster file, so that editing them and restarting works.
+     * Its settings, TLS, addresses, passwords and operators, which no journal depends on, are those of the editable
+     * files, so that editing them and restarting works.
      */
     public ConfigVersion loadPublishedVersion() {
         finishPendingInstallation();
@@ -73,8 +74,7 @@ public final class ConfigStore {
                 return version;
             }
         }
-        return copies.readNewest(
-                copyPath -> ConfigVersion.read(openDirectoryFor(ConfigFiles.read(copyPath)), copyPath));
+        return copies.readNewest(this::readCopy);
     }
 
     public boolean hasPublishedCopy() {
@@ -125,6 +125,16 @@ public final class ConfigStore {
         List<String> names = publishedFiles.listEditedNames(path);
         boolean isBeingReplaced = copies.findNewest().follows(publishedFiles.toOrdinal());
         return isBeingReplaced ? List.of() : names.stream().map(path::resolve).toList();
+    }
+
+    /** Returns the names of those of {@code files} whose text no change on this host has replaced. */
+    public List<String> listNamesNotInHistory(ConfigFiles files) {
+        return editableFiles.listNamesNotInHistory(files);
+    }
+
+    /** Keeps edits that the installation of {@code newRevision} will replace, and could not recognize by itself. */
+    public void keepEdits(List<String> names, long newRevision) {
+        editableFiles.keepEdits(names, newRevision);
     }
 
     /** Returns where the unpublished edits are kept that installations have replaced since the last call. */
@@ -189,16 +199,37 @@ public final class ConfigStore {
         }
     }
 
-    private ClusterDirectory openDirectoryFor(ConfigFiles publishedFiles) {
-        boolean isOutdated = editableFiles.isOlderThan(publishedFiles.toOrdinal());
+    private ConfigVersion readCopy(Path copyPath) {
+        ConfigFiles files = ConfigFiles.read(copyPath);
+        boolean isOutdated = editableFiles.isOlderThan(files.toOrdinal());
         ClusterDirectory local = opener.get();
-        ClusterFile published = publishedFiles.parseClusterFile(path);
-        return !isOutdated
-                        && local.readDay().equals(published.day())
-                        && ConfigTransitions.keepsReplicaSets(published.nodes(), local.getNodes())
+        ClusterFile published = files.parseClusterFile(path);
+        ClusterDirectory directory = !isOutdated && canReplace(local, published)
                 ? local
                 : new ClusterDirectory(
                         path, published.withDataRoot(local.clusterFile().dataRoot()));
+        if (!isOutdated && !files.listEditedNames(path).isEmpty()) {
+            try {
+                return ConfigVersion.read(directory, copyPath, path);
+            } catch (InputException e) {
+                LOG.warn("using the published passwords: {}", e.getMessage());
+            }
+        }
+        return ConfigVersion.read(directory, copyPath);
+    }
+
+    private boolean canReplace(ClusterDirectory local, ClusterFile published) {
+        if (local.readDay().equals(published.day())
+                && ConfigTransitions.keepsReplicaSets(published.nodes(), local.getNodes())) {
+            return true;
+        }
+        // The commands of a clone must not reach the original's nodes.
+        if (published.nodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .noneMatch(local.getNodes()::contains)) {
+            throw editableFiles.createForeignCopyError();
+        }
+        return false;
     }
 
     /** The published copy is in force without this update, so a failure must not stop a node or a halt. */

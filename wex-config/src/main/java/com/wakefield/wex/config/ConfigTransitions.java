@@ -22,6 +22,10 @@ final class ConfigTransitions {
         if (newConfig.day().equals(oldConfig.day())) {
             validateReplicaSets(oldConfig, newConfig);
             validateListings(oldConfig, newConfig);
+            requireUnchanged(
+                    "renumber row of " + StartOfDayFile.NAME,
+                    oldConfig.getFirstRecoveryNumber(),
+                    newConfig.getFirstRecoveryNumber());
             validateAccounts(oldConfig, newConfig);
         } else if (!oldConfig.day().precedes(newConfig.day())) {
             throw new IllegalArgumentException(newConfig.day() + " does not follow " + oldConfig.day());

@@ -13,11 +13,16 @@ public record ConfigVersion(
         List<EndedDaysFile.EndedDay> endedDays) {
     /** Parses the CSV files of {@code filesPath}, for the cluster file and the secret of {@code directory}. */
     static ConfigVersion read(ClusterDirectory directory, Path filesPath) {
+        return read(directory, filesPath, filesPath);
+    }
+
+    /** Takes the accounts' passwords and the operators from {@code secretsPath} instead. */
+    static ConfigVersion read(ClusterDirectory directory, Path filesPath, Path secretsPath) {
         return new ConfigVersion(
                 ConfigFiles.read(filesPath),
                 directory,
-                directory.loadNodeConfig(filesPath),
-                OperatorsFile.read(filesPath.resolve(OperatorsFile.NAME)),
+                directory.loadNodeConfig(filesPath, secretsPath),
+                OperatorsFile.read(secretsPath.resolve(OperatorsFile.NAME)),
                 EndedDaysFile.read(filesPath));
     }
 

@@ -10,14 +10,18 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files at the top of a cluster directory, which operators read and edit. They follow the {@link PublishedCopies}.
  * Each step of an update can be repeated, and the older copies are removed last, so any process can finish one.
  */
 final class EditableFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(EditableFiles.class);
     private static final String PREVIOUS_DIRECTORY_NAME = "config.previous";
     private static final String HISTORY_DIRECTORY_NAME = "config.history";
     private static final String REPLACED_EDITS_FILE_NAME = "config.replaced-edits";
@@ -36,7 +40,31 @@ final class EditableFiles {
     boolean hasPublishedCopy() {
         ConfigOrdinal own = ConfigFiles.readOrdinal(path);
         ConfigOrdinal newest = copies.findNewest();
-        return !newest.equals(ConfigOrdinal.NONE) && (own.revision() <= newest.revision() || newest.follows(own));
+        if (newest.equals(ConfigOrdinal.NONE)) {
+            return false;
+        }
+        Optional<String> clusterId = ConfigFiles.readClusterId(path);
+        if (clusterId.isPresent() && !clusterId.equals(copies.readNewest(ConfigFiles::readClusterId))) {
+            throw createForeignCopyError();
+        }
+        return own.revision() <= newest.revision() || newest.follows(own);
+    }
+
+    InputException createForeignCopyError() {
+        return new InputException(
+                path.resolve(PublishedCopies.DIRECTORY_NAME),
+                "belongs to another cluster than " + ClusterFile.NAME
+                        + " describes; undo the edit of that file, or delete this directory if you have replaced the cluster");
+    }
+
+    List<String> listNamesNotInHistory(ConfigFiles files) {
+        List<String> names = new ArrayList<>(files.textsByName().keySet());
+        Path historyPath = path.resolve(HISTORY_DIRECTORY_NAME);
+        new FileSystemDisk(historyPath)
+                .listFiles().stream()
+                        .filter(change -> change.startsWith("before-"))
+                        .forEach(change -> names.retainAll(files.listEditedNames(historyPath.resolve(change))));
+        return names;
     }
 
     boolean needsUpdate() {
@@ -95,7 +123,7 @@ final class EditableFiles {
         }
     }
 
-    private void keepEdits(List<String> editedNames, long newRevision) {
+    void keepEdits(List<String> editedNames, long newRevision) {
         if (editedNames.isEmpty()) {
             return;
         }
@@ -116,6 +144,7 @@ final class EditableFiles {
             throw new UncheckedIOException("cannot keep the edited files in " + editsPath + ": " + e, e);
         }
         TextFiles.write(path.resolve(REPLACED_EDITS_FILE_NAME), String.join("\n", lines) + "\n");
+        LOG.warn("a newer revision replaces the unpublished edits of {}, which are kept in {}", editedNames, editsPath);
     }
 
     private List<String> readReplacedEdits() {

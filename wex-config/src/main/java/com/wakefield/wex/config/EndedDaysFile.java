@@ -9,10 +9,10 @@ import java.util.List;
 public final class EndedDaysFile {
     public static final String NAME = "ended-days.csv";
 
-    private static final List<String> COLUMNS = List.of("trading_day", "had_reports", "partitions", "fix_shards");
+    private static final List<String> COLUMNS = List.of("trading_day", "recovery_number", "partitions", "fix_shards");
 
-    /** One row. {@code tradingDay} is YYYYMMDD. */
-    public record EndedDay(int tradingDay, boolean hadReports, int partitionCount, int fixShardCount) {}
+    /** One row. {@code tradingDay} is YYYYMMDD, and {@code recoveryNumber} the highest whose ranges the day used. */
+    public record EndedDay(int tradingDay, int recoveryNumber, int partitionCount, int fixShardCount) {}
 
     private EndedDaysFile() {}
 
@@ -22,7 +22,7 @@ public final class EndedDaysFile {
                 CsvText.format(
                         COLUMNS,
                         days,
-                        day -> List.of(day.tradingDay, day.hadReports ? 1 : 0, day.partitionCount, day.fixShardCount)));
+                        day -> List.of(day.tradingDay, day.recoveryNumber, day.partitionCount, day.fixShardCount)));
     }
 
     /** Reads the optional file of {@code directory}. */
@@ -33,7 +33,7 @@ public final class EndedDaysFile {
                 while (csv.nextRow()) {
                     days.add(new EndedDay(
                             csv.getInt(csv.findColumn("trading_day"), 0, Integer.MAX_VALUE),
-                            csv.getInt(csv.findColumn("had_reports"), 0, 1) == 1,
+                            csv.getInt(csv.findColumn("recovery_number"), 0, Integer.MAX_VALUE - 1),
                             csv.getInt(csv.findColumn("partitions"), 1, Integer.MAX_VALUE),
                             csv.getInt(csv.findColumn("fix_shards"), 0, Integer.MAX_VALUE)));
                 }

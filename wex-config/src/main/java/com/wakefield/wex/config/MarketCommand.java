@@ -19,7 +19,9 @@ public record MarketCommand(Action action, String target, int price) {
         RESUME,
         BLOCK,
         UNBLOCK,
-        SET_REFERENCE_PRICE
+        SET_REFERENCE_PRICE,
+        /** Only at the start of a day: moves all numbers to the range of the recovery number {@code target}. */
+        RENUMBER
     }
 
     /** Creates a command that has no price. */
@@ -42,6 +44,7 @@ public record MarketCommand(Action action, String target, int price) {
                         target.isEmpty() ? Symbols.ALL : Symbols.encode(target), action == Action.HALT);
             case BLOCK, UNBLOCK ->
                 ControlInputs.encodeKillSwitch(MemberRules.createDefault(target).getMemberId(), action == Action.BLOCK);
+            case RENUMBER -> ControlInputs.encodeRecovery(Integer.parseInt(target));
             case SET_REFERENCE_PRICE -> {
                 if (price < 1) {
                     throw new IllegalArgumentException("the reference price of '" + target + "' is missing");

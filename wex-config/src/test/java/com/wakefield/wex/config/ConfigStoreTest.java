@@ -147,6 +147,41 @@ class ConfigStoreTest {
     }
 
     @Test
+    void shouldNotAcceptAPasswordThatAnUnpublishedEditHasReplaced() {
+        store.installFiles(original.files());
+        Path file = path.resolve(CredentialsFile.NAME);
+        Account account = original.config().accounts().get(0);
+        TextFiles.write(
+                file, TextFiles.read(file).replace(account.credentials().password(), "A2B3C4D5E6F7G8H9J2K3L4M5N6"));
+
+        ConfigVersion version = store.loadPublishedVersion();
+
+        assertThat(version.config().accounts()).startsWith(account.withPassword("A2B3C4D5E6F7G8H9J2K3L4M5N6"));
+        assertThat(version.files()).isEqualTo(original.files());
+    }
+
+    @Test
+    void shouldRefuseThePublishedCopyOfAnotherCluster(@TempDir Path otherPath) {
+        store.installFiles(addMemberRow(1, "member-1"));
+        ClusterDirectory.create(otherPath, original.directory().clusterFile(), Listings.generate(2), 1, 1);
+        ConfigFiles otherFiles = ConfigFiles.read(otherPath);
+        otherFiles.write(path);
+
+        assertThatThrownBy(store::loadPublishedVersion).hasMessageContaining("belongs to another cluster");
+        assertThatThrownBy(store::loadVersion).hasMessageContaining("belongs to another cluster");
+        assertThat(ConfigFiles.read(path)).isEqualTo(otherFiles);
+    }
+
+    @Test
+    void shouldNotUseTheOriginalsAddressesInACloneWithAnotherDate() {
+        store.installFiles(original.files());
+        Path file = path.resolve(ClusterFile.NAME);
+        TextFiles.write(file, TextFiles.read(file).replace("= 70", "= 80").replace("= 20270108", "= 20270111"));
+
+        assertThatThrownBy(store::loadPublishedVersion).hasMessageContaining("belongs to another cluster");
+    }
+
+    @Test
     void shouldInstallOverAnEditThatIsNotText() throws IOException {
         store.installFiles(original.files());
         Files.write(path.resolve(SymbolsFile.NAME), new byte[] {-1, -2});

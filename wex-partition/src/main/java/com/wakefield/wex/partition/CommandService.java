@@ -84,7 +84,7 @@ final class CommandService {
         this.referenceData = ReferenceData.extract(config, partition);
         // Loads the encoders' classes, which would otherwise pause the matcher at the first command.
         for (MarketCommand.Action action : MarketCommand.Action.values()) {
-            new MarketCommand(action, "A", 1).encodeInput();
+            new MarketCommand(action, "1", 1).encodeInput();
         }
         ControlInputs.encodeAudit(0, "", "");
     }
@@ -214,6 +214,9 @@ final class CommandService {
         Queue<DirectBuffer> inputs = new ArrayDeque<>();
         try {
             for (MarketCommand marketCommand : command.marketCommands()) {
+                if (marketCommand.action() == MarketCommand.Action.RENUMBER) {
+                    throw new IllegalArgumentException("only the start of a day can renumber");
+                }
                 inputs.add(marketCommand.encodeInput());
             }
         } catch (IllegalArgumentException e) {

@@ -6,7 +6,6 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
@@ -21,7 +20,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,12 +86,6 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     @Override
     public Replica<?> getReplica() {
         return replica;
-    }
-
-    public boolean hasReports() {
-        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
-        return IntStream.rangeClosed(1, MarketRules.MAX_SESSION)
-                .anyMatch(session -> engine.getLastReportSequence(session) > 0);
     }
 
     /** See {@link MatchingEngine#validateInvariants}. */

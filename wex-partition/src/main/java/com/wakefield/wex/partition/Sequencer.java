@@ -114,7 +114,7 @@ final class Sequencer {
 
     /** Call this after journaling the symbols and sessions that the journal lacks, so that their numbers move too. */
     void journalRecovery() {
-        int recoveryNumber = Recoveries.getRecoveryNumber(replica.getServingEpoch());
+        int recoveryNumber = config.getFirstRecoveryNumber() + Recoveries.getRecoveryNumber(replica.getServingEpoch());
         if (recoveryNumber > replica.getDrainedStateMachine().getEngine().getRecoveryNumber()) {
             appendOwnInput(ControlInputs.encodeRecovery(recoveryNumber));
         }

@@ -136,9 +136,7 @@ final class NodeRunner {
         }
 
         admin.detachLoop();
-        if (hasEnded && !hasLostData && node instanceof ReplicaNode replica && replica.hasReports()) {
-            ReportedDay.writeMarker(version.directory(), startConfig.tradingDay());
-        }
+
         httpServices.close();
         fence.closeNode(CLOSE_TIMEOUT, loop, node, matcherExecutor);
         affinity.close();
@@ -156,9 +154,6 @@ final class NodeRunner {
             registry.register(
                     JournalState.QUERY, (operator, request) -> JournalState.describeReplica(replicated.getReplica()));
         }
-        registry.register(
-                ReportedDay.QUERY,
-                (operator, query) -> ReportedDay.readMarker(version.directory(), query.tradingDay()));
     }
 
     private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {

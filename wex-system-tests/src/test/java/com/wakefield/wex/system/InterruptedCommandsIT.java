@@ -7,7 +7,7 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.EndedDaysFile;
+import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
 /** Commands that fail halfway or are repeated. Exit status 0 must mean that the work is done. */
@@ -82,6 +83,23 @@ class InterruptedCommandsIT extends SystemTestBase {
     }
 
     @Test
+    void shouldOpenHealthyPartitionsWhileItWaitsForAnother() {
+        startCluster(2);
+        runAdmin("close");
+        killNodes(findNodes(hasField("partition", 1)));
+
+        WexProcess open = startAdmin("open --timeout 300");
+        open.waitWhileRunning(() -> startAdmin("status --timeout 3")
+                .expectFailure("wex: ")
+                .readOutput()
+                .contains(" open "));
+        runWex("cluster start --dir D");
+
+        open.expectSuccess();
+        assertThat(runAdmin("audit")).containsPattern("admin +- +open\n");
+    }
+
+    @Test
     void shouldApplyTheHaltOfARenamedSymbolOnceAndToNoOtherSymbol() {
         startCluster(1);
         runAdmin("halt ACME");
@@ -119,35 +137,54 @@ class InterruptedCommandsIT extends SystemTestBase {
     }
 
     @Test
-    void shouldBeginADateAgainOnlyIfItHadNoReports() {
+    void shouldBeginADateAgainWithUnusedReportSequences() {
         startCluster(1);
         runAdmin("close");
-        runAdmin("next-day " + firstDay.plusDays(1));
         runAdmin("next-day " + firstDay.plusDays(2));
         startWex("order enter --dir D buy 1 ACME 10").expectFailure("market-closed");
 
-        runAdmin("next-day " + firstDay.plusDays(1));
+        for (int repeatCount = 1; repeatCount <= 2; repeatCount++) {
+            runAdmin("next-day " + firstDay.plusDays(1));
+            runAdmin("next-day " + firstDay.plusDays(2));
+        }
 
-        startAdmin("next-day " + firstDay.plusDays(2)).expectFailure("cannot begin again");
         runAdmin("open");
+        assertThat(runWex("order enter --dir D buy 1 ACME 10")).containsPattern("symbol_sequence=2\\d{11}");
+        assertThat(runWex("order reports --dir D")).startsWith("notice ").contains("accepted ");
+        assertThat(runWex("check --dir D")).contains("Result: clean");
     }
 
     @Test
-    void shouldNotBeginADateAgainWhoseOnlyReportFollowedTheCommandsReadOfTheJournal() {
+    void shouldNotConfirmTheHaltOfASymbolThatNoJournalLists() {
         startCluster(1);
-        runAdmin("close");
-        runAdmin("next-day " + firstDay.plusDays(1));
-        startWex("order enter --dir D buy 1 ACME 10").expectFailure("market-closed");
-        runAdmin("next-day " + firstDay.plusDays(2));
         try (AdminClient client = createClient()) {
             client.publishConfig(draft -> {
-                        Path file = draft.path().resolve(EndedDaysFile.NAME);
-                        TextFiles.write(file, TextFiles.read(file).replace(",1,1,0", ",0,1,0"));
+                        Path file = draft.path().resolve(SymbolsFile.NAME);
+                        TextFiles.write(file, TextFiles.read(file) + "NEWCO,5,1,0\n");
                     })
                     .requireComplete();
         }
 
-        startAdmin("next-day " + firstDay.plusDays(1)).expectFailure("cannot begin again");
+        startAdmin("halt NEWCO").expectFailure("[NEWCO] are not halted");
+        runAdmin("publish-config");
+        runAdmin("halt NEWCO");
+    }
+
+    @Test
+    void shouldUndoARefusedEditThatNodesWithoutAPublishedCopyStartedOn() {
+        startCluster(2);
+        runWex("cluster stop --dir D");
+        Path file = workingDirectory.resolve("D/symbols.csv");
+        String text = TextFiles.read(file);
+        SymbolsFile.write(file, Listings.assignPartitions(loadClusterConfig().listings(), 1));
+        IoUtil.delete(workingDirectory.resolve("D/config.published").toFile(), false);
+        startWex("cluster start --dir D").expectFailure("undo that edit");
+        startAdmin("rotate-credential native-1").expectFailure("in another partition than its book");
+
+        TextFiles.write(file, text);
+        runAdmin("publish-config");
+
+        assertThat(startAdmin("status").expectSuccess().readErrors()).doesNotContain("warning");
     }
 
     @Test

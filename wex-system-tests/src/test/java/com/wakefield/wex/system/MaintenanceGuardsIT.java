@@ -72,6 +72,8 @@ class MaintenanceGuardsIT extends SystemTestBase {
 
         TextFiles.write(file, text.replace("127.0.0.1", "localhost"));
         startWex("admin publish-config --dir D").expectFailure("replica-0-0 does not run with the host");
+        TextFiles.write(file, text.replace("gateway-0", "renamed"));
+        startWex("admin publish-config --dir D").expectFailure("removes gateway-0");
         TextFiles.write(file, text + "\n[tls.http]\ncertificate = \"http.pem\"\nprivate_key = \"http.key\"\n");
         startWex("admin publish-config --dir D").expectFailure("http.pem: no such file");
 

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
 /** Sends an operator's requests to nodes and blocks until they answer. Each request has its own connection. */
 public final class AdminClient implements AutoCloseable {
@@ -67,13 +66,12 @@ public final class AdminClient implements AutoCloseable {
         return configClient.publishNextDay(tradingDay, editor);
     }
 
-    /**
-     * Changes the configuration of every node to {@code edited}. {@code addChecks} wraps the editor that copies its
-     * files.
-     */
-    Publication publishLocalFiles(ConfigVersion edited, UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+    /** Changes the configuration of every node to {@code edited}. {@code matchers} must be able to adopt it. */
+    Publication publishLocalFiles(ConfigVersion edited, MatcherStatuses matchers) {
         NodeChecks.requireUsableEdit(this, edited.files());
-        return configClient.publishLocalFiles(edited, addChecks);
+        // Nothing has validated the files that nodes first started on. If those contradict the journals, the journals
+        // count.
+        return configClient.publishLocalFiles(edited, matchers.contradictConfig(getConfig()), matchers::addChecks);
     }
 
     void finishInterruptedChange() {

@@ -100,12 +100,8 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     /** Journals {@code commands}, which may be none, with this command line and its operator. */
     protected final void journalCommands(AdminClient client, List<MarketCommand> commands) {
-        journalCommands(new Primaries(client), commands);
+        new Primaries(client).executeCommands(formatCommandLine(), 0, commands);
         printProgress("every partition has journaled: " + formatCommandLine());
-    }
-
-    final void journalCommands(Primaries primaries, List<MarketCommand> commands) {
-        primaries.executeCommands(formatCommandLine(), 0, commands);
     }
 
     /**

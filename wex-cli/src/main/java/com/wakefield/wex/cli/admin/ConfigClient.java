@@ -20,6 +20,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,9 @@ final class ConfigClient {
             boolean isNewer = newestFiles.toOrdinal().follows(version.files().toOrdinal());
             requireAcceptedDay(
                     isNewer ? parseDay(newestFiles) : version.config().day());
+            if (isNewer && known.equals(ConfigOrdinal.NONE)) {
+                keepEditsWithoutCopy(newestFiles);
+            }
             if (newestFiles.toOrdinal().follows(known)) {
                 version = store.installFiles(newestFiles);
             } else {
@@ -112,8 +116,12 @@ final class ConfigClient {
         });
     }
 
-    /** Publishes {@code edited}, which must be an edit of the cluster's current revision. */
-    Publication publishLocalFiles(ConfigVersion edited, UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
+    /**
+     * Publishes {@code edited}, which must be an edit of the cluster's current revision. If {@code correctsCsvFiles},
+     * only {@code addChecks} validates the change of those.
+     */
+    Publication publishLocalFiles(
+            ConfigVersion edited, boolean correctsCsvFiles, UnaryOperator<Consumer<ClusterDirectory>> addChecks) {
         ConfigFiles localFiles = edited.files();
         return publishFiles(NO_NEXT_DAY, (clusterFiles, revision) -> {
             List<Path> replacedEdits = store.takeReplacedEdits();
@@ -125,7 +133,8 @@ final class ConfigClient {
                         "was outdated and has been updated; repeat your edits, which are in "
                                 + (replacedEdits.isEmpty() ? "config.previous" : replacedEdits));
             }
-            return store.editFiles(clusterFiles, revision, addChecks.apply(draft -> {
+            ConfigFiles oldFiles = correctsCsvFiles ? localFiles.withClusterFileOf(clusterFiles) : clusterFiles;
+            return store.editFiles(oldFiles, revision, addChecks.apply(draft -> {
                 if (!draft.readDay().equals(edited.config().day())) {
                     throw new IllegalArgumentException(
                             "only 'wex admin next-day' can change trading_day or day_counter, and cluster_id never changes");
@@ -206,6 +215,16 @@ final class ConfigClient {
                 .filter(result -> getReplicas().stream().anyMatch(result.nodes().replies()::containsKey))
                 .ifPresent(result -> installFiles(result.files()));
         return publication.filter(result -> latest.stored() || isAnotherDay);
+    }
+
+    /** Without a published copy, only the replicas know what the directory's outdated files once were. */
+    private void keepEditsWithoutCopy(ConfigFiles newestFiles) {
+        List<String> editedNames = new ArrayList<>(version.files().listDifferences(newestFiles));
+        readFromQuorum(ConfigOperations.FIND_EDITS, version.files())
+                .replies()
+                .values()
+                .forEach(reply -> editedNames.retainAll(reply.names()));
+        store.keepEdits(editedNames, newestFiles.revision());
     }
 
     private void installFiles(ConfigFiles files) {

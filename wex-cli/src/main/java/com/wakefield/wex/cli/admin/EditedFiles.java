@@ -35,7 +35,7 @@ public final class EditedFiles {
                 store.takeReplacedEdits()
                         .forEach(file ->
                                 progress.accept("warning: another change has replaced the earlier edits in " + file));
-                Publication publication = client.publishLocalFiles(version, matchers::addChecks);
+                Publication publication = client.publishLocalFiles(version, matchers);
                 if (!matchers.hasDayEnded()) {
                     new Primaries(client).journalChange("publish-config", publication, List.of());
                 }
@@ -51,10 +51,7 @@ public final class EditedFiles {
         } catch (IllegalArgumentException e) {
             throw new IllegalStateException(
                     "the nodes are running on the published files, because " + e.getMessage()
-                            + "\nCorrect the files or close the market, and run 'wex admin publish-config'"
-                            + (hadPublishedCopy
-                                    ? ""
-                                    : ". The nodes took the edited files for the published ones; if the correction is refused, stop them, delete config.published, and start again"),
+                            + "\nCorrect the files or close the market, and run 'wex admin publish-config'",
                     e);
         }
     }

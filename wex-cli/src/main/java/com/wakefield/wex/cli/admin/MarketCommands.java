@@ -1,9 +1,13 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
+import com.wakefield.wex.partition.MarketOperations;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,13 +22,33 @@ final class MarketCommands {
         @Override
         protected void runCommand(AdminClient client) {
             client.finishInterruptedChange();
-            MatcherStatuses matchers = MatcherStatuses.readUntilTimeout(client);
-            matchers.requireNoDifferences(client.getConfig());
-            matchers.requireNoDifferences(client.getStore().loadVersion().config());
-            // A partition that has not been compared stays closed.
-            journalCommands(
-                    new Primaries(client, matchers::includesPartition), List.of(MarketCommand.forMarket(Action.OPEN)));
-            matchers.requireAllPartitions();
+            ClusterConfig config = client.getConfig();
+            ClusterConfig edited = client.getStore().loadVersion().config();
+            if (!edited.listings().equals(config.listings())) {
+                MatcherStatuses.readUntilTimeout(client).requireNoDifferences(edited, "nothing has changed");
+            }
+            MarketOperations.Command command =
+                    new Primaries(client).createCommand("open", 0, List.of(MarketCommand.forMarket(Action.OPEN)));
+            // Each partition opens once it has been compared, so one that is down does not delay the others.
+            Set<Integer> openPartitions = new HashSet<>();
+            while (openPartitions.size() < config.getPartitionCount()) {
+                MatcherStatuses matchers =
+                        MatcherStatuses.readAvailable(client, partition -> !openPartitions.contains(partition));
+                if (matchers.getStatuses().isEmpty()) {
+                    matchers.requireAllPartitions();
+                }
+                String outcome = openPartitions.isEmpty()
+                        ? "nothing has changed"
+                        : "only partitions " + openPartitions + " are open";
+                matchers.requireNoDifferences(config, outcome);
+                matchers.requireNoDifferences(edited, outcome);
+                Primaries.requireAll(new Primaries(client, matchers::includesPartition)
+                        .callPrimaries(MarketOperations.EXECUTE, command));
+                matchers.getStatuses().keySet().forEach(primary -> openPartitions.add(primary.partition()));
+                if (openPartitions.size() < config.getPartitionCount()) {
+                    printProgress("partitions " + openPartitions + " are open; waiting for the others");
+                }
+            }
             printProgress("every partition has journaled: open");
         }
     }
@@ -37,6 +61,7 @@ final class MarketCommands {
         @Override
         protected void runCommand(AdminClient client) {
             journalCommands(client, scope.createCommands(Action.HALT, client));
+            scope.requireHalted(client);
         }
     }
 

@@ -38,6 +38,9 @@ final class MarketStatusCommand extends AdminSubcommand {
                 .ifPresent(differences ->
                         printProgress("warning: the matchers differ from the files, until 'wex admin publish-config':"
                                 + differences));
+        client.getStore()
+                .listEditedFiles(client.getVersion().files())
+                .forEach(file -> printProgress("warning: " + file + " has unpublished edits"));
         Primaries.requireAll(statuses);
     }
 }

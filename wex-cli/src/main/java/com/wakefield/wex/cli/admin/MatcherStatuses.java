@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * The reference data that the matchers have journaled, against which a command checks files before it publishes them.
@@ -56,8 +57,14 @@ final class MatcherStatuses {
 
     /** Asks the partitions that have a primary. */
     static MatcherStatuses readAvailable(AdminClient client) {
+        return readAvailable(client, partition -> true);
+    }
+
+    static MatcherStatuses readAvailable(AdminClient client, IntPredicate includesPartition) {
         return requireSameDay(
-                client, new Primaries(client).callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty()));
+                client,
+                new Primaries(client, includesPartition)
+                        .callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty()));
     }
 
     private static MatcherStatuses requireSameDay(AdminClient client, NodeReplies<PartitionStatus> statuses) {
@@ -90,6 +97,16 @@ final class MatcherStatuses {
         return statuses.replies().values().stream().anyMatch(PartitionStatus::ended);
     }
 
+    /** Returns whether all partitions have answered, and one can never adopt {@code config}. */
+    boolean contradictConfig(ClusterConfig config) {
+        return statuses.failures().isEmpty()
+                && joinDescriptions(
+                                config,
+                                (difference, status) -> !difference.isApplicable(MarketStatus.CLOSED),
+                                Difference::description)
+                        .isPresent();
+    }
+
     /** Returns a symbol whose book is in another partition than its listing in {@code config}. */
     Optional<String> findMovedSymbol(ClusterConfig config) {
         Map<String, Integer> partitionsBySymbol =
@@ -117,24 +134,26 @@ final class MatcherStatuses {
         return joinDescriptions(config, (difference, status) -> true, Difference::description);
     }
 
-    void requireNoDifferences(ClusterConfig config) {
-        requireNone(describeDifferences(config));
+    void requireNoDifferences(ClusterConfig config, String outcome) {
+        requireNone(outcome, describeDifferences(config));
     }
 
     /** Like {@link #requireNoDifferences}, but accepts those that nothing except the next day can end. */
     void requireNoResolvableDifferences(ClusterConfig config) {
         if (!hasDayEnded() && findMovedSymbol(config).isEmpty()) {
-            requireNone(joinDescriptions(
-                    config,
-                    (difference, status) -> difference.isApplicable(MarketStatus.CLOSED),
-                    Difference::description));
+            requireNone(
+                    "nothing has changed",
+                    joinDescriptions(
+                            config,
+                            (difference, status) -> difference.isApplicable(MarketStatus.CLOSED),
+                            Difference::description));
         }
     }
 
-    private static void requireNone(Optional<String> description) {
+    private static void requireNone(String outcome, Optional<String> description) {
         description.ifPresent(differences -> {
-            throw new IllegalStateException("nothing has changed, because the matchers differ from the files:"
-                    + differences + "\nRun 'wex admin publish-config', or undo the edits");
+            throw new IllegalStateException(outcome + ", because the matchers differ from the files:" + differences
+                    + "\nRun 'wex admin publish-config', or undo the edits");
         });
     }
 

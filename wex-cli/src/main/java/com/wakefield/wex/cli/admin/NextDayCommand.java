@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.cli.maintenance.TopologyCommand;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.EndedDaysFile;
 import com.wakefield.wex.config.EndedDaysFile.EndedDay;
@@ -99,8 +100,8 @@ final class NextDayCommand extends TopologyCommand {
     }
 
     /** Returns the latest day that had orders. */
-    private int requireValidDate(AdminClient client, TradedDays.Activity activity) {
-        int lastTradedDay = TradedDays.findLastTradedDay(client, activity);
+    private int requireValidDate(AdminClient client, Map<NodeConfig, PartitionStatus> statuses) {
+        int lastTradedDay = TradedDays.findLastTradedDay(client, statuses);
         new NextDateRules(client.getConfig().tradingDay(), lastTradedDay).requireValid(tradingDay, confirmed);
 
         return lastTradedDay;
@@ -110,10 +111,10 @@ final class NextDayCommand extends TopologyCommand {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
         client.requireNoLocalEdits();
-        NodeChecks.requireUsableDay(client, tradingDay);
+        NodeChecks.requireUsableDay(client);
         MatcherStatuses.readAll(client).requireNoResolvableDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
-        requireValidDate(client, TradedDays.findActivity(client, primaries.waitForClosedStatuses()));
+        requireValidDate(client, primaries.waitForClosedStatuses());
         TradeExport.exportTrades(client, this::printProgress);
         Primaries.requireAll(primaries.callPrimaries(
                 MarketOperations.EXECUTE,
@@ -127,8 +128,7 @@ final class NextDayCommand extends TopologyCommand {
         AuditCommand.printAuditTrail(client, new PrintWriter(auditTrail));
         // This also confirms that the audit trail is not that of a day which another command has begun meanwhile.
         Map<NodeConfig, PartitionStatus> statuses = primaries.waitForClosedStatuses();
-        TradedDays.Activity activity = TradedDays.findActivity(client, statuses);
-        int lastTradedDay = requireValidDate(client, activity);
+        int lastTradedDay = requireValidDate(client, statuses);
         TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
 
         Publication publication = client.publishNextDay(tradingDay, draft -> {
@@ -136,7 +136,9 @@ final class NextDayCommand extends TopologyCommand {
             NextDayPlan plan = new NextDayPlan(config, statuses.values());
             SymbolsFile.write(
                     draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config)));
-            StartOfDayFile.write(draft.path().resolve(StartOfDayFile.NAME), plan.listStartOfDayCommands());
+            StartOfDayFile.write(
+                    draft.path().resolve(StartOfDayFile.NAME),
+                    plan.listStartOfDayCommands(findFirstRecoveryNumber(client)));
             if (!config.renamedSymbols().isEmpty()) {
                 RenamedSymbolsFile.write(draft.path(), List.of());
             }
@@ -144,7 +146,7 @@ final class NextDayCommand extends TopologyCommand {
             endedDays.removeIf(day -> day.tradingDay() <= lastTradedDay);
             endedDays.add(new EndedDay(
                     config.tradingDay(),
-                    activity != TradedDays.Activity.NONE,
+                    plan.findHighestRecoveryNumber(),
                     config.getPartitionCount(),
                     config.getFixShardCount()));
             EndedDaysFile.write(draft.path(), endedDays);
@@ -156,6 +158,19 @@ final class NextDayCommand extends TopologyCommand {
         });
         warnOfMissedNodes(publication);
         publication.requireComplete();
+    }
+
+    /**
+     * A member's stream position names only the date. So a date that begins again uses new numbers, as after a
+     * recovery, and a member that resumes from an old position skips nothing.
+     */
+    private int findFirstRecoveryNumber(AdminClient client) {
+        // The first two releases recorded an ended day only as its directory.
+        boolean isKept = ClusterDirectory.exists(client.getDirectory().getPastDayDirectory(tradingDay));
+        return client.getVersion().endedDays().stream()
+                .filter(day -> day.tradingDay() == tradingDay)
+                .mapToInt(day -> day.recoveryNumber() + 1)
+                .reduce(isKept ? 1 : 0, Math::max);
     }
 
     /** Running nodes move to the new day by themselves. A node that is down joins whenever it is started. */

@@ -71,9 +71,17 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
                 : listing.referencePrice();
     }
 
+    int findHighestRecoveryNumber() {
+        return config.getFirstRecoveryNumber()
+                + statuses.stream().mapToInt(PartitionStatus::recoveryNumber).reduce(0, Math::max);
+    }
+
     /** The day starts closed. Symbols' halts and kill switches last until an operator ends them. */
-    List<MarketCommand> listStartOfDayCommands() {
+    List<MarketCommand> listStartOfDayCommands(int firstRecoveryNumber) {
         Set<MarketCommand> commands = new LinkedHashSet<>(List.of(MarketCommand.forMarket(Action.CLOSE)));
+        if (firstRecoveryNumber > 0) {
+            commands.add(new MarketCommand(Action.RENUMBER, Integer.toString(firstRecoveryNumber)));
+        }
         for (PartitionStatus status : statuses) {
             status.listHaltedSymbols().forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));

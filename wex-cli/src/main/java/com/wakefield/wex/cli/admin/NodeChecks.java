@@ -1,15 +1,13 @@
 package com.wakefield.wex.cli.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.admin.NodeCheck;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
-import com.wakefield.wex.config.EndedDaysFile.EndedDay;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.server.ReportedDay;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -49,38 +47,26 @@ final class NodeChecks {
                                 + ClusterFile.NAME
                                 + " gives it; use 'wex admin replace', or first start it on the edited file");
             }
+            if (checks.containsKey(oldNode)
+                    && checks.keySet().stream()
+                            .noneMatch(node -> requireNonNull(checks.get(node)).hasSameIdentity()
+                                    && node.kind() == oldNode.kind()
+                                    && node.partition() == oldNode.partition()
+                                    && node.tier() == oldNode.tier())) {
+                throw new IllegalArgumentException("the edited " + ClusterFile.NAME + " removes " + oldNode.name()
+                        + ", and no running node would take over; stop it first");
+            }
         }
     }
 
-    /** Throws an IllegalArgumentException unless the running nodes can begin {@code tradingDay}. */
-    static void requireUsableDay(AdminClient client, int tradingDay) {
+    /** Throws an IllegalArgumentException unless the running nodes can begin a new day. */
+    static void requireUsableDay(AdminClient client) {
         ClusterConfig config = client.getConfig();
         if (!config.tls().services().isEmpty()) {
             requireUsableTls(client.callNodes(
                             config.nodes(), NodeCheck.QUERY, client.getVersion().files())
                     .replies());
         }
-        List<EndedDay> earlierStarts = client.getVersion().endedDays().stream()
-                .filter(day -> day.tradingDay() == tradingDay)
-                .toList();
-        if (earlierStarts.stream().anyMatch(EndedDay::hadReports)
-                || (!earlierStarts.isEmpty() && hadLateReports(client, tradingDay))) {
-            throw new IllegalArgumentException(
-                    "DAY " + tradingDay + " cannot begin again, because members got reports on it,"
-                            + " and would resume from their positions in those; choose another date");
-        }
-    }
-
-    private static boolean hadLateReports(AdminClient client, int tradingDay) {
-        return client
-                .callNodes(
-                        client.getConfig().getNodes(NodeKind.REPLICA),
-                        ReportedDay.QUERY,
-                        new ReportedDay.Query(tradingDay))
-                .replies()
-                .values()
-                .stream()
-                .anyMatch(ReportedDay::hadReports);
     }
 
     private static void requireUsableTls(Map<NodeConfig, NodeCheck> checks) {

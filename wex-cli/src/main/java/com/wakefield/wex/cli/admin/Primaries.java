@@ -54,7 +54,7 @@ final class Primaries {
         publication.requireComplete();
         if (movedSymbol.isPresent()) {
             throw new IllegalStateException(
-                    "the matchers keep their listings and limits until 'wex admin next-day', because the published "
+                    "the matchers keep their listings and limits until a correction is published, because the published "
                             + SymbolsFile.NAME + " has " + movedSymbol.get() + " in another partition than its book");
         }
     }
@@ -86,7 +86,7 @@ final class Primaries {
         }
     }
 
-    private MarketOperations.Command createCommand(String text, long configRevision, List<MarketCommand> commands) {
+    MarketOperations.Command createCommand(String text, long configRevision, List<MarketCommand> commands) {
         return new MarketOperations.Command(
                 new SecureRandom().nextLong(Integer.MAX_VALUE, Long.MAX_VALUE),
                 client.getConfig().tradingDay(),

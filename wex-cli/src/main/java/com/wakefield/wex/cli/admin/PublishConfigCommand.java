@@ -27,7 +27,7 @@ final class PublishConfigCommand extends AdminSubcommand {
                 || !config.accounts().stream().map(Account::session).allMatch(editedSessions::contains);
         MatcherStatuses matchers =
                 needsAllPartitions ? MatcherStatuses.readAll(client) : MatcherStatuses.readAvailable(client);
-        finishChange(client, client.publishLocalFiles(edited, matchers::addChecks), List.of());
+        finishChange(client, client.publishLocalFiles(edited, matchers), List.of());
         matchers.describeDifferences(client.getConfig())
                 .ifPresent(differences -> printProgress("these differences have ended:" + differences));
     }

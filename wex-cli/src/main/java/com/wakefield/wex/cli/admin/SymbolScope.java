@@ -6,6 +6,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.MarketCommand;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,6 +36,23 @@ final class SymbolScope {
                 : symbols.stream()
                         .map(symbol -> new MarketCommand(action, symbol))
                         .toList();
+    }
+
+    /** A matcher ignores the halt of a symbol whose listing is published but not in its journal. */
+    void requireHalted(AdminClient client) {
+        if (market) {
+            return;
+        }
+        Set<String> missedSymbols = new LinkedHashSet<>(symbols);
+        MatcherStatuses.readAll(client)
+                .getStatuses()
+                .values()
+                .forEach(status -> status.listHaltedSymbols().forEach(missedSymbols::remove));
+        if (!missedSymbols.isEmpty()) {
+            throw new IllegalStateException(missedSymbols
+                    + " are not halted, because the journal lacked their listing or they were resumed meanwhile;"
+                    + " run 'wex admin publish-config', and repeat the command");
+        }
     }
 
     Predicate<Listing> createFilter(ClusterConfig config) {

@@ -45,7 +45,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConfigDistributionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String GATEWAY = "gateway-0";
+    private static final MatcherStatuses NO_MATCHERS = new MatcherStatuses(new NodeReplies<>(Map.of(), Map.of()));
     private static final int NEXT_DAY = 2027_01_11;
 
     @TempDir
@@ -244,6 +244,24 @@ class ConfigDistributionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRecognizeAReplacedEditWithoutAPublishedCopy(boolean isEdited) throws IOException {
+        Path path = copyDirectory("operator");
+        if (isEdited) {
+            addListing(ClusterDirectory.open(path), "EDITED");
+        }
+        publishChange("other", draft -> addListing(draft, "NEW")).requireComplete();
+
+        try (AdminClient client = createClient(path)) {
+            client.getConfig();
+            Throwable failure = catchThrowable(
+                    () -> client.publishLocalFiles(client.getStore().loadVersion(), NO_MATCHERS));
+
+            assertThat(String.valueOf(failure)).contains(isEdited ? "repeat your edits" : "null");
+        }
+    }
+
     @Test
     void shouldFailToPublishEditsThatAnotherChangeHasReplaced() throws IOException {
         Path path = root.resolve(GATEWAY);
@@ -252,11 +270,10 @@ class ConfigDistributionTest {
         Path keptFile = path.resolve("config.history/edits-before-" + revision).resolve(SymbolsFile.NAME);
 
         try (AdminClient client = createClient(path)) {
-            assertThatThrownBy(
-                            () -> client.publishLocalFiles(client.getStore().loadVersion(), UnaryOperator.identity()))
+            assertThatThrownBy(() -> client.publishLocalFiles(client.getStore().loadVersion(), NO_MATCHERS))
                     .hasMessageContainingAll("repeat your edits", keptFile.toString());
             Files.copy(keptFile, path.resolve(SymbolsFile.NAME), StandardCopyOption.REPLACE_EXISTING);
-            client.publishLocalFiles(client.getStore().loadVersion(), UnaryOperator.identity())
+            client.publishLocalFiles(client.getStore().loadVersion(), NO_MATCHERS)
                     .requireComplete();
         }
 
@@ -312,8 +329,7 @@ class ConfigDistributionTest {
                 .write(path.resolve(ClusterFile.NAME));
 
         try (AdminClient client = createClient(path)) {
-            assertThatThrownBy(() ->
-                            client.publishLocalFiles(new ConfigStore(path).loadVersion(), UnaryOperator.identity()))
+            assertThatThrownBy(() -> client.publishLocalFiles(new ConfigStore(path).loadVersion(), NO_MATCHERS))
                     .hasMessageContaining("only 'wex admin next-day'");
         }
     }
@@ -325,7 +341,7 @@ class ConfigDistributionTest {
 
         try (AdminClient client = createClient(path)) {
             assertThatThrownBy(() -> client.publishConfig(draft -> {})).hasMessageContaining("symbols.csv: differs");
-            client.publishLocalFiles(new ConfigStore(path).loadVersion(), UnaryOperator.identity())
+            client.publishLocalFiles(new ConfigStore(path).loadVersion(), NO_MATCHERS)
                     .requireComplete();
         }
 
