@@ -13,6 +13,8 @@ public final class ByteConnection {
     private final ByteBuffer input;
     private final OutputBuffer output = new OutputBuffer();
     private boolean readEnabled = true;
+    private int maxReadLength = Integer.MAX_VALUE;
+    private boolean readFull;
     private boolean writeBlocked;
     private boolean closed;
 
@@ -72,6 +74,15 @@ public final class ByteConnection {
         return closed;
     }
 
+    public void setMaxReadLength(int length) {
+        maxReadLength = length;
+    }
+
+    /** Returns whether the latest read took all that it could, and so may have left input in the socket. */
+    public boolean wasReadFull() {
+        return readFull;
+    }
+
     /** Pauses or resumes reading, to apply TCP backpressure. */
     public void setReadEnabled(boolean enabled) {
         if (readEnabled != enabled && !closed) {
@@ -111,9 +122,11 @@ public final class ByteConnection {
         @Override
         public void onReadable() {
             try {
+                input.limit(input.position() + Math.min(input.remaining(), maxReadLength));
                 if (socket.read(input) < 0) {
                     close();
                 } else {
+                    readFull = !input.hasRemaining();
                     handler.onInput(input.flip());
                     input.compact();
                 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.fix.session;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Socket;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class FixTransport implements ByteConnection.Handler {
     /** Also the most that one member can have read in one iteration of the event loop. */
     private static final int INPUT_CAPACITY = 16 * 1024;
+
+    /**
+     * Input that has already expired is read in small parts, so that the orders of other connections do not expire too.
+     */
+    private static final int BACKLOG_READ_LENGTH = 2 * 1024;
 
     private final EventLoop loop;
     private final ByteConnection.Handler handler;
@@ -100,7 +106,10 @@ final class FixTransport implements ByteConnection.Handler {
     @Override
     public void onInput(ByteBuffer input) {
         loop.refreshTime();
-        arrivalEstimator.onRead(input.limit(), input.limit() == INPUT_CAPACITY);
+        arrivalEstimator.onRead(input.limit(), connection.wasReadFull());
+        boolean hasBacklog =
+                connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > QueueDelayController.MAX_QUEUED_NS;
+        connection.setMaxReadLength(hasBacklog ? BACKLOG_READ_LENGTH : INPUT_CAPACITY);
         if (!hasReceivedInput && input.hasRemaining()) {
             hasReceivedInput = true;
             if (ProxyLink.isFrameStart(input.get(0))) {

@@ -1,0 +1,74 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.Timer;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One session sends more than its shard can handle. The primary is paused for the time that its messages would take.
+ */
+class FloodTest {
+    private static final long MESSAGE_COST_NS = 30_000;
+    private static final int LIGHT_ORDER_COUNT = 40;
+
+    private final TestExchange exchange =
+            new TestExchange(new LogSizes(8 << 20, 4 << 20), Map.of("snapshot_interval_bytes", "1000000000"));
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldAcceptTheOrdersOfAnotherSession() {
+        TestInitiator flooder = exchange.logOn("fix-1");
+        TestInitiator member = exchange.logOn("fix-2");
+        flooder.getConnection().setReadEnabled(false);
+        chargeForMessages(member.process.getLoop());
+
+        for (int timeMs = -50; timeMs < 10 * LIGHT_ORDER_COUNT; timeMs++) {
+            for (int count = 0; count < 60; count++) {
+                flooder.sendOrder("11=" + flooder.nextSeqNum);
+            }
+            if (timeMs >= 0 && timeMs % 10 == 0) {
+                member.sendOrder("11=" + timeMs);
+            }
+            exchange.runForMs(1);
+        }
+
+        assertThat(Stream.generate(() -> member.expectMessage("35=8").get(FIX44Tags.ExecType))
+                        .limit(LIGHT_ORDER_COUNT)
+                        .filter("0"::equals)
+                        .count())
+                .as("accepted orders")
+                .isEqualTo(LIGHT_ORDER_COUNT);
+    }
+
+    private void chargeForMessages(EventLoop otherLoop) {
+        Node node = exchange.getNode(exchange.getFixPrimary());
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+        Timer resumeTimer = otherLoop.createTimer(primary::resume);
+        AtomicLong chargedCount = new AtomicLong();
+        primary.setIterationListener(() -> {
+            long receivedCount = RecordedMetrics.collectFrom(node)
+                    .get("fix_received_messages")
+                    .longValue();
+            long newCount = receivedCount - chargedCount.getAndSet(receivedCount);
+            if (newCount > 0) {
+                primary.pause();
+                otherLoop.execute(() -> resumeTimer.schedule(newCount * MESSAGE_COST_NS));
+            }
+        });
+    }
+}
