@@ -16,4 +16,8 @@ partition's debt while it is over its limit, so it is under it again within 100 
 **Test.** `FillOrKillDebtTest`: `shouldAnswerBusyToRepeatedMarketOrdersThatReadLevelsBeyondTheCollar` and
 `shouldNotAddRefusedOrdersToThePartitionsDebt`. `FormatCompatibilityTest` shows that older journals replay as before.
 
+The tester's own reference book agreed on 160,841 requests once it had these five changes of rules 3: the debts apply to a fill-or-kill order
+beyond the collar; its scan is bounded while the partition is over its limit; that debt is not charged then; a replace is previewed with its open
+quantity; and a session's mass cancels run in order and count an order for the oldest. It was not run without them.
+
 **Cost.** A new version of the rules. Several sessions that keep sweeping can still hold the partition near its limit while they do so.

@@ -11,6 +11,8 @@ Status: fixed.
 **Fix.** Under rules 3 an order counts for the oldest unfinished mass cancel that covers it, which a retried mass cancel needs too. The
 manual says that, and describes rules 2 as they were.
 
+This bug alone needed only the manual corrected. The rule changed for bug 85, whose retried mass cancel split its count.
+
 **Test.** `RetriedMassCancelTest.shouldCountEveryOrderInTheFirstAnswer`, and `ReferenceEquivalenceTest` for mixed scopes.
 
 **Cost.** A session's mass cancel is answered only after its earlier ones. It still takes effect at once.

@@ -5,6 +5,8 @@ interface HelloEvent {
   type: "hello";
   version: number;
   server: string;
+  /** The other consoles to try, in order of preference. */
+  alternatives: string[];
   time_ms: number;
 }
 

@@ -24,6 +24,8 @@ let history = [];
 /** @type {EventSource | undefined} */
 let source;
 let serverName = "";
+/** @type {string[]} */
+let alternativeNames = [];
 let lastEventMs = 0;
 let lastAttemptMs = 0;
 /** @type {number | undefined} */
@@ -80,6 +82,7 @@ function applyHello(hello) {
   }
   bookPanel = new BookPanel();
   serverName = hello.server;
+  alternativeNames = hello.alternatives;
   synchronizeClock(hello.time_ms);
   lastAttemptMs = getNowMs();
 }
@@ -105,7 +108,7 @@ function setDisconnected(disconnected) {
     renderConnectionWarning([]);
   }
   if (disconnected) {
-    findOtherConsoles(cluster, serverName).then(renderConnectionWarning);
+    findOtherConsoles(cluster, alternativeNames).then(renderConnectionWarning);
   }
 }
 

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Console {
     private static final long REFRESH_INTERVAL_SECONDS = 2;
     private static final int COLLECTOR_COUNT = 3;
+    private static final int MAX_ALTERNATIVE_COUNT = 12;
     private static final Pattern FILE_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
     private static final Map<String, String> CONTENT_TYPES = Map.of(
             "html", "text/html; charset=utf-8",
@@ -92,9 +94,9 @@ public final class Console {
         if (selectServers(configSupplier.get().nodes()).stream().anyMatch(other -> other.kind() == node.kind())) {
             Console console =
                     new Console(server.getExecutor(), access, configSupplier, node, eventStore, eventExchange);
-            server.addRoute("/", exchange -> sendFile(exchange, "/index.html"));
+            server.addRoute("/", exchange -> console.sendFile(exchange, "/index.html"));
             server.addRoute("/events", console::openPage);
-            server.setDefaultRoute(exchange -> sendFile(exchange, exchange.getPath()));
+            server.setDefaultRoute(exchange -> console.sendFile(exchange, exchange.getPath()));
             server.getExecutor()
                     .scheduleWithFixedDelay(console::refreshConnections, 0, REFRESH_INTERVAL_SECONDS, SECONDS);
         } else {
@@ -131,7 +133,20 @@ public final class Console {
         exchange.sendText(FOUND, "every publisher and relay serves the console, for example " + uri + "\n");
     }
 
-    private static void sendFile(HttpExchange exchange, String path) {
+    /** Returns the servers that a page tries once it has lost this one, whose host may have failed as a whole. */
+    private List<NodeConfig> selectAlternatives() {
+        return selectServers(configSupplier.get().nodes()).stream()
+                .filter(server -> !server.name().equals(node.name()))
+                .sorted(Comparator.comparing(server -> server.host().equals(node.host())))
+                .limit(MAX_ALTERNATIVE_COUNT)
+                .toList();
+    }
+
+    private void sendFile(HttpExchange exchange, String path) {
+        TlsSettings tls = configSupplier.get().tls();
+        exchange.allowImages(selectAlternatives().stream()
+                .map(server -> tls.getHttpUri(server, "/icon.svg"))
+                .toList());
         Matcher matcher = FILE_PATH.matcher(path);
         try (InputStream file = matcher.matches() ? Console.class.getResourceAsStream("/console" + path) : null) {
             if (file == null) {
@@ -156,6 +171,8 @@ public final class Console {
                 Topology.VERSION,
                 "server",
                 node.name(),
+                "alternatives",
+                selectAlternatives().stream().map(NodeConfig::name).toList(),
                 "time_ms",
                 System.currentTimeMillis())));
         Watchers current = watchers == null ? startWatchers() : watchers;

@@ -13,12 +13,16 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** A GET request and its response. Use it on the HTTP thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose operation fails.
 public final class HttpExchange {
+    private static final String CONTENT_SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
+
     private final Channel channel;
     private final QueryStringDecoder target;
     private final String authorization;
@@ -27,8 +31,7 @@ public final class HttpExchange {
             .set("Connection", "close")
             .set("Cache-Control", "no-store")
             .set("X-Content-Type-Options", "nosniff")
-            // A page that has lost its server loads the other consoles' icons, to find those that answer.
-            .set("Content-Security-Policy", "default-src 'self'; img-src *; frame-ancestors 'none'");
+            .set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
 
     HttpExchange(Channel channel, HttpRequest request, Runnable onStreamOpen) {
         this.channel = channel;
@@ -43,6 +46,15 @@ public final class HttpExchange {
 
     public Optional<String> findParameter(String name) {
         return target.parameters().getOrDefault(name, List.of()).stream().findFirst();
+    }
+
+    /** Lets the page of this response also load the images at {@code uris}. */
+    public void allowImages(List<URI> uris) {
+        setHeader(
+                "Content-Security-Policy",
+                uris.stream()
+                        .map(uri -> " " + uri)
+                        .collect(Collectors.joining("", CONTENT_SECURITY_POLICY + "; img-src 'self'", "")));
     }
 
     public void setHeader(String name, Object value) {
