@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Any directory counted as the archive.
 
-**Fix.** Every archive gets `owner.txt`, and the data directory records that in `archive-used`. The archiver requires the owner file before
+**Fix.** Every linked or mounted archive gets `owner.txt`, and the data directory records that in `archive-used`. The archiver requires the owner file before
 it copies a segment, and again before it deletes the local one.
 
 **Test.** `ArchiveFaultTest.shouldMoveNoSegmentUnderABareMountPoint`.

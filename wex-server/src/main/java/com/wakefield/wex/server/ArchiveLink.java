@@ -100,6 +100,10 @@ final class ArchiveLink {
             }
             if (Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
                 ArchiveLocation.requireMounted(disk);
+                if (!Files.isSymbolicLink(link) && !FileSystemDisk.isMountPoint(link)) {
+                    // An owner file on the data disk would make a later volume seem unmounted, and its absence mounted.
+                    return Optional.empty();
+                }
                 if (readOwner(link).isEmpty()) {
                     writeOwner(link);
                 }

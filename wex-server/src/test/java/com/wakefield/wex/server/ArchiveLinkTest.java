@@ -84,6 +84,16 @@ class ArchiveLinkTest {
         assertThat(attachArchive()).isNotEqualTo(archive);
     }
 
+    @Test
+    void shouldNotClaimADirectoryOnWhichAVolumeIsYetToBeMounted() throws IOException {
+        Path mountPoint = Files.createDirectory(dataDirectory.resolve(SegmentArchiver.DIRECTORY_NAME));
+
+        assertThat(new ArchiveLink(dataDirectory, Optional.empty()).prepareArchive())
+                .isEmpty();
+
+        assertThat(mountPoint).isEmptyDirectory();
+    }
+
     private Path attachArchive() throws IOException {
         ArchiveLink link = new ArchiveLink(dataDirectory, createRoot(parent));
         link.attachArchive();
