@@ -50,9 +50,11 @@ class OrderIT extends SystemTestBase {
         startWex("order enter --dir D buy 1 NOSUCH 1").expectFailure("rejected: unknown-symbol");
         startWex("order enter --dir D --session drop-copy-1 buy 1 ACME 1").expectFailure("rejected: read-only-session");
 
-        assertThat(listEvents(runWex("order reports --dir D --session drop-copy-1")))
-                .hasSize(10)
-                .containsExactlyInAnyOrderElementsOf(listEvents(runWex("order reports --dir D")));
+        String copies = runWex("order reports --dir D --session drop-copy-1");
+        assertThat(listEvents(copies)).hasSize(10);
+        assertThat(copies.lines())
+                .containsExactlyInAnyOrderElementsOf(
+                        runWex("order reports --dir D").lines().toList());
         startWex("order mass-cancel --dir D").expectFailure("Missing required option: '--session");
         assertThat(runWex("admin audit --dir D"))
                 .containsPattern("admin +- +order enter buy 100 BRK.B 400.25 --session 1\n")

@@ -25,6 +25,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -144,7 +146,9 @@ class RecoverPartitionIT extends SystemTestBase {
     /** Enters a bid until it does not get BUSY, and returns its order ID. */
     private long buy(TradingSession member, String price) {
         int reportCount = reports.size();
-        while (reports.size() == reportCount) {
+        for (int busyCount = 0; reports.size() == reportCount; busyCount++) {
+            assertThat(busyCount).as("consecutive BUSY replies").isLessThan(10);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20L * busyCount));
             runLoopUntil(member::isLoggedIn);
             member.enter(++lastOrderId, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse(price), TimeInForce.DAY);
             runLoopUntil(() -> member.getUnansweredCount() == 0);

@@ -40,7 +40,7 @@ class ReleasedClientIT extends SystemTestBase {
 
             // The order in flight waits for the failover, and then expires at the new primary. If it has already
             // reached a backup, it is accepted instead, and the member needs another failover.
-            while (member.isAlive() && !output.ready()) {
+            for (int failoverCount = 0; failoverCount < 3 && !output.ready(); failoverCount++) {
                 pausePrimaryUntilFailover();
             }
             assertThat(output.readLine()).isEqualTo("drop copy equal true");
