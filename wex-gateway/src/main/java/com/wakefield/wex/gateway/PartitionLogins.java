@@ -40,15 +40,13 @@ final class PartitionLogins {
         forwardInputs();
     }
 
-    /** An accepted login is never withdrawn, so the earlier ones of its session need not be sent. */
+    /** Bounds the retained inputs: a closed login need not be sent once a later one of its session is accepted. */
     void onAccepted(LoginId login) {
-        if (unsentInputs.containsKey(login)) {
-            unsentInputs
-                    .keySet()
-                    .removeIf(other -> other.session() == login.session()
-                            && other.number() <= login.number()
-                            && !other.equals(login));
-        }
+        unsentInputs
+                .entrySet()
+                .removeIf(entry -> entry.getValue().isClosed()
+                        && entry.getKey().session() == login.session()
+                        && entry.getKey().number() <= login.number());
     }
 
     /** Keeps the input of a login whose connection has closed, because it sets the session's grace period. */

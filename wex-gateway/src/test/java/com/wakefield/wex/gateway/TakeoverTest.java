@@ -76,6 +76,18 @@ class TakeoverTest {
         assertThat(successor.getTerminationCause()).isEmpty();
     }
 
+    @Test
+    void shouldConfirmALoginWhoseRivalClosedWhileThePartitionsWereDown() {
+        List.of(0, 1).forEach(exchange::pausePartition);
+        TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION, 0);
+        exchange.logIn(TestExchange.DROP_COPY_SESSION, 0).getProcess().crash();
+
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.runForMs(5_000);
+
+        assertThat(dropCopy.getSession().isCaughtUp()).isTrue();
+    }
+
     private void reconnectTwice(TestMember member) {
         for (int count = 0; count < 2; count++) {
             exchange.runForMs(500);

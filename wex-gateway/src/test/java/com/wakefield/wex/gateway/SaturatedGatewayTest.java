@@ -1,0 +1,73 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** One session that sends more than its gateway's CPU can handle. */
+class SaturatedGatewayTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange(
+            2,
+            SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
+            GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
+            new LogSizes(16 << 20, 8 << 20));
+
+    private final SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
+
+    @Test
+    @ExpectedFailure(bug = 6, message = "orders accepted in the last 100 ms")
+    void shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle() {
+        TestMember member = exchange.logIn(1);
+        // An order and its report take 3.4 microseconds, which allows 290 per millisecond.
+        gateway.setReadCostNsPerByte(20);
+
+        for (int orderId = 1; orderId <= 200 * 690; orderId++) {
+            member.enter(orderId, ACME, Side.BUY, 1);
+            if (orderId % 690 == 0) {
+                exchange.runForMs(1);
+            }
+        }
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReports().stream()
+                        .filter(report -> report.type() == ACCEPTED && report.orderId() > 100 * 690)
+                        .count())
+                .as("orders accepted in the last 100 ms")
+                .isGreaterThan(100 * 290 / 2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 21, message = "refused orders of the other member")
+    void shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu() {
+        exchange.getSimulation().getNetwork().setSocketBufferBytes(16 << 20);
+        gateway.setReadCostNsPerByte(200);
+        PlainMember member = new PlainMember(exchange, 2);
+        PlainMember flooder = new PlainMember(exchange, 1);
+        flooder.getConnection().send(Frames.repeat(Frames.encodeRequest(Action.CANCEL, 1, 1, ACME), 100_000));
+        exchange.runForMs(30);
+
+        for (int count = 0; count < 100; count++) {
+            member.sendOrder(ACME);
+            exchange.runForMs(1);
+        }
+        exchange.waitUntil(() -> member.getReports().size() == 100);
+
+        assertThat(member.getReports().stream()
+                        .filter(answer -> answer.reportType() != ACCEPTED)
+                        .count())
+                .as("refused orders of the other member")
+                .isZero();
+    }
+}
