@@ -1,0 +1,20 @@
+# Bug 6: A starved gateway changes links, and one session can collapse it
+
+Status: open.
+
+**Found by.** Load tests on virtual machines.
+
+**Symptom.** A starved gateway changed its link every 20 to 50 ms. One session at 430,000 to 690,000 messages/s collapsed its gateway.
+
+**Cause.** A late primary is late on every route, but the route whose probe was not yet overdue looked better, and each change resent the
+window. Separately, a session that sends faster than its gateway reads keeps a standing queue in its socket. Nearly every order is then over
+5 ms old when read, and the CPU goes into refusing them.
+
+**Attempts.** The changes of link are fixed: another route must first answer a probe that is newer than the outage. The collapse is
+reproduced but not fixed. A simulated gateway that can handle 290 orders/ms accepts 25 of 690. A fix has to make refusals much cheaper than
+they are, or slow the sender before its orders age.
+
+**Test.** `LinkStabilityTest` passes. `SaturatedGatewayTest.shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle` is an expected
+failure.
+
+**Cost.** A detour that is already open is taken up to 12 ms later.

@@ -1,0 +1,19 @@
+# Bug 21: One flooding session gives other members BUSY
+
+Status: open.
+
+**Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
+
+**Symptom.** Up to 69% `BUSY` for other members in one of four runs, and 55 to 82% in a FIX shard.
+
+**Cause.** A session may always have 1,024 inputs in flight, and their reports are handled in one iteration. On a gateway that is short of
+CPU time, that takes over 5 ms, and other members' orders expire in their sockets. A FIX shard parses and journals every request of a flood
+on its one thread.
+
+**Attempts.** On four cores that were otherwise free, one run gave 2% `BUSY` without a flood, 3% with 700,000 cancels/s and 4% with 3.3
+million orders/s. A simulated gateway with a tenth of the usual speed refuses 27%. A read quota on the links to replicas would throttle all
+members' reports, and was not built. The FIX shard's case was not attempted.
+
+**Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` is an expected failure.
+
+**Cost.** None.

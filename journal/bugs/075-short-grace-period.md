@@ -1,0 +1,17 @@
+# Bug 75: A short grace period fires for a connected member
+
+Status: fixed.
+
+**Found by.** An independent tester of the promises.
+
+**Symptom.** A handover to a replica that the gateway was cut from canceled orders with a period of 20 ms.
+
+**Cause.** A primary allowed gateways only 25 ms to find it, after an election or a reset link.
+
+**Fix.** A due cancel waits until 250 ms after a link has closed. A new primary waits until 250 ms after every gateway has reached it, for
+at most 3 s.
+
+**Test.** `GracePeriodTest.shouldKeepTheOrdersWhenTheGatewayPausesDuringAFailover`,
+`shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset`.
+
+**Cost.** In those cases, a shorter period ends late.

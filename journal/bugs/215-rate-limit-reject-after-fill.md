@@ -1,0 +1,15 @@
+# Bug 215: A cut-off gateway rejects orders that a later login has filled
+
+Status: fixed.
+
+**Found by.** An independent tester of the core.
+
+**Symptom.** `FILLED` on the second connection, then `REJECTED` for the rate limit on the first.
+
+**Cause.** As in bug 62.
+
+**Fix.** A cut-off gateway answers `UNAVAILABLE` here too. What remains of bug 62 applies to this refusal as well.
+
+**Test.** `GatewayRefusalTest.shouldAnswerUnavailableWhileCutOffFromALaterLogin`.
+
+**Cost.** None.

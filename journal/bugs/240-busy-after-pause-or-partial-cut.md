@@ -1,0 +1,15 @@
+# Bug 240: BUSY for a filled order after a pause, or a cut together with a backup
+
+Status: fixed.
+
+**Found by.** An independent tester of the fixes.
+
+**Symptom.** As in bug 62.
+
+**Cause.** Its first fix trusted any responsive replica, and counted silence from when the gateway noticed it.
+
+**Fix.** Only the primary counts, from the last probe that it answered. What remains is bug 62.
+
+**Test.** `GatewayRefusalTest.shouldAnswerUnavailableWhileCutOffFromALaterLogin`.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# Bug 252: A dead program's held login ends its successor
+
+Status: fixed.
+
+**Found by.** An independent tester of the fixes.
+
+**Symptom.** The successor was terminated with "another login took over".
+
+**Cause.** Bug 122's fix journals a closed login late, where it fenced any lower number.
+
+**Fix.** The gateway states the age of a closed login. The primary journals it without effect if another client's has arrived within that
+time.
+
+**Test.** `TakeoverTest.shouldNotEndASuccessorForTheHeldLoginOfAProgramThatHasExited`.
+
+**Cost.** None.
