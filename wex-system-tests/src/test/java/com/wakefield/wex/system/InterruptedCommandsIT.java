@@ -166,6 +166,9 @@ class InterruptedCommandsIT extends SystemTestBase {
         }
 
         startAdmin("halt NEWCO").expectFailure("[NEWCO] are not halted");
+        WexProcess.waitUntil(
+                "the primary's error",
+                () -> NodeLogs.mergeTails(workingDirectory).contains("the matcher differs from the published files"));
         runAdmin("publish-config");
         runAdmin("halt NEWCO");
     }

@@ -43,10 +43,7 @@ public final class DrainCommand extends AdminSubcommand {
                     peerStates.values().stream().anyMatch(state -> state.ready() && !state.drainRequested())
                             ? Optional.empty()
                             : Optional.of(describeRefusal(node));
-            while (control.takeOutOfService(List.of(node), MaintenanceOperations.DRAIN, findObstacle)
-                    .isEmpty()) {
-                printProgress("checking the peers of " + node.name() + " again");
-            }
+            control.takeOutOfService(List.of(node), MaintenanceOperations.DRAIN, findObstacle);
             markAsEffective();
             control.waitUntil(
                     List.of(node),

@@ -86,14 +86,18 @@ final class NodeControl {
                 // A node may exit before its reply has left.
                 Map<NodeConfig, Decision> decisions =
                         client.callNodes(nodes, operation, announcement).replies();
-                return nodes.stream()
+                List<NodeConfig> acceptingNodes = nodes.stream()
                         .filter(node ->
                                 decisions.getOrDefault(node, new Decision(true)).accepted())
                         .toList();
+                if (!acceptingNodes.isEmpty()) {
+                    return acceptingNodes;
+                }
             }
             client.callNodes(nodes, MaintenanceOperations.WITHDRAW, announcement);
             if (System.nanoTime() > deadlineNs) {
-                throw new IllegalStateException("after " + client.getTimeout().toSeconds() + " s, " + obstacle.get());
+                throw new IllegalStateException("after " + client.getTimeout().toSeconds() + " s, "
+                        + obstacle.orElse("a peer of " + NodeConfig.formatNames(nodes) + " answers too slowly"));
             }
             Thread.sleep(ThreadLocalRandom.current().nextLong(POLL_INTERVAL_MS, 10 * POLL_INTERVAL_MS));
         }
