@@ -13,7 +13,8 @@ cancel is answered after 0.9 s. Where a replica still answers, the primaries of 
 
 One case remains. A split leaves gateway A with one replica of partition 0 and the primary of partition 1, and gateway B with the other two
 replicas of partition 0. A receives exactly the same messages as when B's side has lost power. In that case it must keep its members (bug
-69), and in this one it must move them, so no rule at the gateway is right in both. Moving only the members with a waiting cancel was tried,
+69), and in this one it must move them, so no rule at the gateway is right in both. The same holds without that replica if the split refuses connections.
+Moving only the members with a waiting cancel was tried,
 and broke the released test of a partition that is down. Only a member can tell the two apart, by asking another gateway while it stays
 connected. The library does not do that yet.
 
@@ -21,5 +22,5 @@ connected. The library does not do that yet.
 `shouldMoveAMemberWhenAnotherPrimaryHearsFromTheSilentGateway` pass. `shouldMoveAMemberWhenEachSideOfASplitHasOnePartition` is an expected
 failure.
 
-**Cost.** If a gateway fails together with all three replicas of a partition, the other gateways disconnect their members repeatedly, at
+**Cost.** If a gateway goes silent while all three replicas of a partition are down, the other gateways disconnect their members repeatedly, at
 intervals that grow to 24 s.

@@ -85,6 +85,14 @@ final class GatewayPeers {
         return countReplies() == peerNodes.size();
     }
 
+    /** Returns whether each peer has replied, or has refused or reset its last connection. */
+    boolean haveAllRepliedOrRefused() {
+        return peersByEndpoint.values().stream()
+                        .filter(peer -> peer.refused || loop.getNowNs() < peer.replyExpiryNs)
+                        .count()
+                == peerNodes.size();
+    }
+
     long countReplies() {
         return streamRecentReplies().count();
     }
@@ -127,6 +135,7 @@ final class GatewayPeers {
         private BitSet reply = new BitSet();
 
         private long replyExpiryNs = Long.MIN_VALUE;
+        private boolean refused;
 
         Peer(Endpoint endpoint) {
             connector = new Connector(loop, List.of(endpoint), ConnectionOptions.INTERNAL, credentials, this);
@@ -153,9 +162,12 @@ final class GatewayPeers {
             frame.getBuffer().getBytes(frame.getPayloadOffset(message), payload);
             reply = BitSet.valueOf(payload);
             replyExpiryNs = loop.getNowNs() + MAX_REPLY_AGE_NS;
+            refused = false;
         }
 
         @Override
-        public void onClose(Connection connection, DisconnectReason reason, String message) {}
+        public void onClose(Connection connection, DisconnectReason reason, String message) {
+            refused = reason == DisconnectReason.CONNECTION_LOST;
+        }
     }
 }

@@ -6,8 +6,8 @@ import com.wakefield.wex.transport.EventLoop;
 import java.util.List;
 
 /**
- * Tells a partition that is down from one that this gateway is cut off from, by which replicas and gateways respond.
- * The kind of a socket error says nothing: a dead process and a firewall both refuse connections.
+ * Tells a partition that is down from one that this gateway is cut off from, by which replicas and gateways respond. A
+ * dead process and a firewall both refuse connections, so a refusal counts only if no primary hears from that gateway.
  */
 final class IsolationDetector {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
@@ -94,7 +94,7 @@ final class IsolationDetector {
         }
         boolean hadNoOtherGateway =
                 partition.getGatewayCount() != 0 && partition.getGatewayCount() <= knownGatewayCount;
-        return partition.hasResponsiveReplica() || hadNoOtherGateway
+        return partition.hasResponsiveReplica() || hadNoOtherGateway || peers.haveAllRepliedOrRefused()
                 ? Reachability.PRESUMED_DOWN
                 : Reachability.CUT_OFF;
     }

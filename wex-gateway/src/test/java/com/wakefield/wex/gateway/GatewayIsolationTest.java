@@ -159,6 +159,20 @@ class GatewayIsolationTest {
     }
 
     @Test
+    void shouldKeepAMemberWhenAGatewayExitsAfterAWholePartition() {
+        NodeConfig addedGateway = exchange.addGateway();
+        TestMember member = exchange.logIn(1);
+        exchange.runForMs(1_000);
+        exchange.getReplicas(1).forEach(replica -> exchange.getProcess(replica).crash());
+        exchange.runForMs(2_000);
+
+        exchange.getProcess(addedGateway).crash();
+        exchange.runForMs(10_000);
+
+        assertThat(member.getDisconnectCount()).isZero();
+    }
+
+    @Test
     void shouldAskAnAddedGatewayWhenCutOffTogetherWithOneReplica() {
         exchange.addGateway();
         TestMember member = logInAndEnterOrder(exchange.createOptions(1));

@@ -125,8 +125,7 @@ class NetworkCutTest {
         if (isOnlyGateway) {
             exchange.getProcess(exchange.getGateway(1)).crash();
         }
-        // Without another gateway, only a replica that responds tells an outage from a cut.
-        exchange.pauseNodes(exchange.getReplicas(1).subList(0, isOnlyGateway ? 2 : 3));
+        exchange.getReplicas(1).forEach(replica -> exchange.getProcess(replica).pause());
         long cancelId = member.sendCancel(orderId, ZETA);
         exchange.runForMs(2 * LASTING_CUT_MS);
 
