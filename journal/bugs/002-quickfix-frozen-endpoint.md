@@ -12,7 +12,8 @@ connections.
 **Attempts.** The engine's `IoSessionInitiator` resets the index unconditionally, so no setting helps. Its issue tracker reports the same of
 3.0.1, and the proposed change was unmerged. A frozen process runs no code, so only its listen backlog can make a connect fail. A backlog of
 one or two would do that after as many Logon timeouts and a connect timeout, but would drop the SYNs of hundreds of members at every
-failover; that was not run. What remains is a second process that kills a frozen node, which is a new component.
+failover; that was not run. What remains is to kill a frozen node from outside, for example with `WatchdogSec` in the systemd unit. That was
+not built.
 
 **Test.** `FixIT.shouldLogOnWithQuickFixWhileItsFirstEndpointIsFrozen` is an expected failure.
 

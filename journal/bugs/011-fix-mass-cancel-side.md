@@ -13,4 +13,6 @@ such request, so repeats add no work. An index by symbol and side is built only 
 
 **Test.** `SideMassCancelTest`.
 
-**Cost.** One native cancel per order, all in one input. An order can trade until its own cancel is sequenced.
+**Cost.** One native cancel per order, all in one input: in one run on a loaded host, 100,000 delayed another member's reply by 1.4 s. One
+difference from other mass cancels remains: a covered order can trade until its own cancel is sequenced, though never after the
+OrderMassCancelReport. Removing it needs a Side in the matcher's mass cancel.

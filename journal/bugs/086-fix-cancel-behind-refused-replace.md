@@ -13,4 +13,5 @@ cancel's OrderID finds the order.
 
 **Test.** `CancelTargetTest`.
 
-**Cost.** One more table entry for each order.
+**Cost.** One more table entry for each order. One limit remains: without its OrderID, a cancel finds no order by a ClOrdID that at least
+1,000 later ones of these kinds have displaced.

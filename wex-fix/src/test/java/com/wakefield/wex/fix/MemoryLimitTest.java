@@ -47,9 +47,11 @@ class MemoryLimitTest {
         assertThat(getStateBytes()).isGreaterThan(MAX_STATE_BYTES / 2.0);
 
         exchange.killAndWipe(exchange.getFixPrimary());
-        member.reconnect();
-        member.sendLogon("");
-        member.expectMessage("35=A");
+        long reportCount = member.nextSeqNum - 2;
+        member.logOnWithReset();
+        for (int count = 0; count < reportCount; count++) {
+            member.expectMessage("35=8|97=Y|11=" + count + "-without-a-counter");
+        }
 
         for (int count = 0; count < 3_000; count++) {
             member.sendOrder("11=" + count + "-past-the-limit");

@@ -31,7 +31,8 @@ class OverloadTest {
     /** Large enough that a backlog is applied from memory. */
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
-    private TestExchange exchange = new TestExchange(LOG_SIZES, Map.of());
+    /** A sync's jitter would add a margin to the limit that these tests measure. {@link SyncedOverloadTest} has it. */
+    private TestExchange exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
 
     @AfterEach
     void closeExchange() {
@@ -68,22 +69,20 @@ class OverloadTest {
 
     @Test
     @ExpectedFailure(bug = 8, message = "QueuedMicros")
-    void shouldReportTheWholeWaitForBackupsThatSync() {
-        TestInitiator member = exchange.logOn("fix-1");
-        exchange.getConfig()
-                .getFixGateways(0)
-                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(500_000));
-        for (int index = 0; index < 20; index++) {
-            sendOrderWhileBackupsPause(member, "11=" + index);
-            member.expectMessage("35=8");
-            exchange.runForMs(100);
+    void shouldReportTheWholeWaitOfAFirstOrderWithoutSyncs() {
+        // The first jitter margin depends on a few random latencies.
+        for (int idleMs = 0; idleMs < 20; idleMs++) {
+            exchange.close();
+            exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
+            exchange.runForMs(idleMs);
+            TestInitiator member = exchange.logOn("fix-1");
+
+            sendOrderWhileBackupsPause(member, "11=A");
+
+            assertThat(Integer.parseInt(member.expectMessage("150=0").get(WexTags.QUEUED_MICROS)))
+                    .as("QueuedMicros")
+                    .isBetween(2_500, 5_000);
         }
-
-        sendOrderWhileBackupsPause(member, "11=A");
-
-        assertThat(Integer.parseInt(member.expectMessage("150=0").get(WexTags.QUEUED_MICROS)))
-                .as("QueuedMicros")
-                .isBetween(2_500, 5_000);
     }
 
     @Test

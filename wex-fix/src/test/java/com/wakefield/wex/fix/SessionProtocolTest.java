@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,8 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionProtocolTest {
-    /** The ring holds the largest burst of these tests, so the primary does not step down if its disk is behind. */
-    private final TestExchange exchange = new TestExchange(new LogSizes(256 * 1024, 64 * 1024, 1 << 20), Map.of());
+    private final TestExchange exchange = new TestExchange();
 
     @AfterEach
     void closeExchange() {

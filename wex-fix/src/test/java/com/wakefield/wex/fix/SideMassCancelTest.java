@@ -80,6 +80,7 @@ class SideMassCancelTest {
         member.send("35=q|11=A|530=7|54=1");
         member.send("35=q|11=B|530=1|55=ZETA|54=1");
         member.expectMessage("150=4|11=ACME bid");
+        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isEqualTo(3);
         // These cause a snapshot.
         for (int index = 0; index < 400; index++) {
             member.enterOrder("11=" + index);

@@ -134,6 +134,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return storage.getJournal().getEndPosition();
     }
 
+    /** Returns whether the disk is half as far behind as makes a primary step down. */
+    public boolean isDiskBacklogHalfFull() {
+        return storage.getJournal().isBacklogHalfFull();
+    }
+
     public long getSavedPosition() {
         return protocol.getSavedPosition();
     }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.state.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
@@ -29,6 +31,11 @@ final class InputWriter {
     /** Past this many unsaved bytes, which in practice are cancels and reports, their sources are not read. */
     static final int MAX_BACKLOG_BYTES = 8 << 20;
 
+    /** A disk that is behind for longer has stalled. Input is then read again, so that the primary steps down. */
+    private static final long MAX_DISK_WAIT_NS = MILLISECONDS.toNanos(100);
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
     private final Replica<FixState> replica;
     private final long epoch;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[1024]);
@@ -37,6 +44,7 @@ final class InputWriter {
     private final ReportEncoder busyReport = new ReportEncoder();
     private final Frame busyReportFrame = new Frame().wrap(Frame.allocate(busyReport), 0);
     private int appendedCount;
+    private long diskDeadlineNs = NO_DEADLINE;
 
     InputWriter(Replica<FixState> replica) {
         this.replica = replica;
@@ -52,6 +60,13 @@ final class InputWriter {
 
     long getBacklogBytes() {
         return replica.getEndPosition() - replica.getAppliedPosition();
+    }
+
+    /** Returns whether members' input must wait for the backups or for the disk. */
+    boolean isJournalFull(long nowNs) {
+        boolean isDiskBehind = replica.isDiskBacklogHalfFull();
+        diskDeadlineNs = isDiskBehind ? Math.min(diskDeadlineNs, nowNs + MAX_DISK_WAIT_NS) : NO_DEADLINE;
+        return getBacklogBytes() > MAX_BACKLOG_BYTES || (isDiskBehind && nowNs < diskDeadlineNs);
     }
 
     void appendStartDay(FixState.Day day, long hashSeed) {

@@ -304,7 +304,7 @@ final class SessionProtocol {
      * as a partition is down, and the member may have failed meanwhile, so its timeouts run on.
      */
     private void updateReading() {
-        boolean isJournalFull = server.getInputs().getBacklogBytes() > InputWriter.MAX_BACKLOG_BYTES;
+        boolean isJournalFull = server.getInputs().isJournalFull(loop.getNowNs());
         if (isJournalFull) {
             restartTimeouts();
         }

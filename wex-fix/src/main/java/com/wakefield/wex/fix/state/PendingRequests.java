@@ -60,7 +60,7 @@ final class PendingRequests {
         this.nextRequestId = firstRequestId;
     }
 
-    /** Returns the number of requests and duplicates. */
+    /** Returns the number of requests and duplicates. A mass cancel with a Side counts once, without its parts. */
     int size() {
         return size;
     }
@@ -191,15 +191,15 @@ final class PendingRequests {
     private long copyInput(FixRequestInputDecoder input) {
         long address = arena.allocate(RECORD_LENGTH);
         arena.getBuffer(address).putBytes(Arena.getOffset(address), input.buffer(), input.offset(), INPUT_LENGTH);
-        size++;
+        size += SideCancelProcessor.isPartOfSideCancel(input) ? 0 : 1;
         return address;
     }
 
     /** Returns the address of the next duplicate. */
     private long freeRecord(long address) {
         long nextAddress = arena.getLong(address + NEXT_DUPLICATE_OFFSET);
+        size -= SideCancelProcessor.isPartOfSideCancel(select(address)) ? 0 : 1;
         arena.free(address, RECORD_LENGTH);
-        size--;
         return nextAddress;
     }
 

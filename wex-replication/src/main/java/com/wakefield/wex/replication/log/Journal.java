@@ -116,6 +116,11 @@ public final class Journal extends CachedLog {
         return getEndPosition() - getWrittenPosition() > maxBacklog;
     }
 
+    /** Returns whether unwritten entries fill half of the ring buffer. */
+    public boolean isBacklogHalfFull() {
+        return getEndPosition() - getWrittenPosition() > maxBacklog / 2;
+    }
+
     /** Returns the timestamp of the last entry, or 0 if that precedes the snapshot. */
     public long getLastTimestampNs() {
         return lastTimestampNs;

@@ -1,0 +1,65 @@
+package com.wakefield.wex.fix;
+
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The queue limit with the default setting, by which a save waits for syncs. */
+class SyncedOverloadTest {
+    private final TestExchange exchange = new TestExchange();
+    private final TestInitiator member = exchange.logOn("fix-1");
+
+    @BeforeEach
+    void measureSyncs() {
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(500_000));
+        for (int index = 0; index < 100; index++) {
+            member.enterOrder("11=" + index);
+            exchange.runForMs(10);
+        }
+    }
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldRefuseAnOrderButNotACancelThatQueuedForSlowBackups() {
+        sendWhileBackupsPause(10, TestInitiator.formatOrder("11=A"));
+        member.expectMessage("150=8|11=A|5002=100");
+
+        sendWhileBackupsPause(10, "35=F|11=B|41=0");
+        member.expectMessage("150=4|11=B");
+    }
+
+    @Test
+    void shouldAcceptAnOrderThatQueuesForLessThanTheLimit() {
+        sendWhileBackupsPause(3, TestInitiator.formatOrder("11=A"));
+
+        member.expectMessage("150=0|11=A");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 8, message = "5002=\"100\"")
+    void shouldRefuseAnOrderThatQueuedPastTheLimitAfterEarlierJitter() {
+        for (int index = 0; index < 5; index++) {
+            sendWhileBackupsPause(4, TestInitiator.formatOrder("11=jitter-" + index));
+            member.expectMessage("35=8");
+        }
+
+        sendWhileBackupsPause(6, TestInitiator.formatOrder("11=A"));
+
+        member.expectMessage("150=8|11=A|5002=100");
+    }
+
+    private void sendWhileBackupsPause(long durationMs, String request) {
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+        member.send(request);
+        exchange.runForMs(durationMs);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+    }
+}
