@@ -12,7 +12,9 @@ on its one thread.
 
 **Attempts.** On four cores that were otherwise free, one run gave 2% `BUSY` without a flood, 3% with 700,000 cancels/s and 4% with 3.3
 million orders/s. A simulated gateway with a tenth of the usual speed refuses 27%. A read quota on the links to replicas would throttle all
-members' reports, and was not built. The FIX shard's case was not attempted.
+members' reports, and was not built. A FIX connection whose input has expired is now read 2 KiB at a time. In `FloodTest`, another
+session's accepted orders rose from 0 to 40 of 40. On three crowded cores, where 7 to 48% were refused without a flood, two runs with one gave 92% and
+45% before, and 73% and 44% after, which shows nothing.
 
 **Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` is an expected failure.
 

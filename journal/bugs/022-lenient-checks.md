@@ -11,7 +11,7 @@ FIX's `OverloadTest` ran unsynced. `wex chaos` has no stalling subscribers.
 A FIX history kept only whole seconds of TransactTime. A subscriber that resumes during an injected outage of a whole tier would be
 judged late.
 
-**Attempts.** FIX orders are now timed to the millisecond, and `OverloadTest` runs synced. `RecoverPartitionIT` allows ten attempts, and `OrderIT` again
+**Attempts.** FIX orders are now timed to the millisecond, and `SyncedOverloadTest` covers synced journals. `RecoverPartitionIT` allows ten attempts, and `OrderIT` again
 compares a drop copy's `BUSY` reports. Three parts remain, and are untried: the default allowance of 250 ms, a system test in which a first order
 must be accepted, and stalls in `wex chaos`, for which the checker needs the times of the injected outages.
 

@@ -12,6 +12,7 @@ import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
@@ -71,10 +72,10 @@ class OverloadTest {
     @ExpectedFailure(bug = 8, message = "QueuedMicros")
     void shouldReportTheWholeWaitOfAFirstOrderWithoutSyncs() {
         // The first jitter margin depends on a few random latencies.
-        for (int idleMs = 0; idleMs < 20; idleMs++) {
+        for (int seed = 1; seed <= 20; seed++) {
             exchange.close();
-            exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
-            exchange.runForMs(idleMs);
+            exchange = new TestExchange(
+                    seed, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES, Map.of("sync_before_ack", "false"));
             TestInitiator member = exchange.logOn("fix-1");
 
             sendOrderWhileBackupsPause(member, "11=A");
@@ -286,10 +287,11 @@ class OverloadTest {
     void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs, Node.Role endpointRole) {
         for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {
             for (NodeConfig target : exchange.getConfig().getFixGateways(0)) {
-                exchange.getSimulation()
-                        .getNetwork()
-                        .getLink(source.host(), target.host())
-                        .setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs));
+                SimulatedLink link = exchange.getSimulation().getNetwork().getLink(source.host(), target.host());
+                // A round trip of over twice the minimum counts as queueing, so the jitter is 25% of the latency, not
+                // 50%.
+                link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs) / 2);
+                link.setFixedDelayNs(MILLISECONDS.toNanos(oneWayLatencyMs) / 2);
             }
         }
         exchange.killAndWipe(exchange.getFixPrimary());

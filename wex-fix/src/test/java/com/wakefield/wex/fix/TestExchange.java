@@ -65,7 +65,7 @@ final class TestExchange implements AutoCloseable {
         this(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT, fixLogSizes, changedSettings);
     }
 
-    private TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes, Map<String, String> changedSettings) {
+    TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes, Map<String, String> changedSettings) {
         this.fixLogSizes = fixLogSizes;
         this.simulation = new Simulation(seed);
         this.maxClOrdIdCount = maxClOrdIdCount;

@@ -10,6 +10,7 @@ public final class SimulatedLink {
     private boolean blocked;
     private boolean refusing;
     private long latencyNs = DEFAULT_LATENCY_NS;
+    private long fixedDelayNs;
     private double lossProbability;
     private long latePacketCount;
 
@@ -41,6 +42,7 @@ public final class SimulatedLink {
 
     /** Removes every fault. */
     public void reset() {
+        fixedDelayNs = 0;
         blocked = false;
         refusing = false;
         latencyNs = DEFAULT_LATENCY_NS;
@@ -60,8 +62,13 @@ public final class SimulatedLink {
         latePacketCount += delayNs > latencyNs ? 1 : 0;
     }
 
+    /** Adds a delay without jitter to each packet. */
+    public void setFixedDelayNs(long delayNs) {
+        fixedDelayNs = delayNs;
+    }
+
     long drawLatencyNs(RandomGenerator random) {
-        return latencyNs / 2 + random.nextLong(latencyNs + 1);
+        return fixedDelayNs + latencyNs / 2 + random.nextLong(latencyNs + 1);
     }
 
     boolean drawLoss(RandomGenerator random) {
