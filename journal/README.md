@@ -4,6 +4,8 @@ Each entry records one decision: the problem, the options with their numbers, wh
 as it was when they were written; [the manual](../docs/architecture.md) describes it as it is. Start with `order-path-design.md`,
 `order-book.md` and `write-pacing.md`.
 
+[The index of bugs](bugs/README.md) has one entry for each: who found it, its cause, its fix and its test.
+
 ## The order path
 
 | Entry | Subject |

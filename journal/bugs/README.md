@@ -1,0 +1,193 @@
+# Bugs
+
+Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later, some of them in the fixes of others. The testers are models.
+
+| Bug | Status | Subject |
+|---|---|---|
+| [1](001-snapshot-identity-ignored.md) | fixed | A directory with only a snapshot is taken for first-release data |
+| [2](002-quickfix-frozen-endpoint.md) | open | QuickFIX/J never gets past a frozen first endpoint |
+| [3](003-gateways-cut-off-together.md) | open | Gateways that are cut off together keep their members |
+| [4](004-restart-with-one-replica-down.md) | open | With one replica down, a restart of another stops the partition |
+| [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
+| [6](006-saturated-gateway.md) | open | A starved gateway changes links, and one session can collapse it |
+| [7](007-fix-orders-wait-for-all-partitions.md) | fixed | FIX orders in flight at a failover wait for every partition |
+| [8](008-fix-resend-age.md) | open | The wait of a FIX order is understated |
+| [9](009-starved-primary-hides-wait.md) | fixed | On starved CPUs, queuedUs misses part of the wait |
+| [10](010-orders-in-a-stall.md) | open | Orders are accepted late when both backups stall |
+| [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
+| [12](012-mass-cancel-after-many-logins.md) | fixed | A mass cancel that is retried after more than 63 logins leaves orders open |
+| [13](013-fix-reset-and-lost-clordids.md) | open | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
+| [14](014-refused-id-on-new-connection.md) | open | An ID that a gateway refused is accepted on a new connection |
+| [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
+| [16](016-fix-cancel-on-disconnect-late.md) | open | Cancel on disconnect is late while a FIX shard is down |
+| [17](017-failover-after-repeated-silences.md) | fixed | After repeated silences of a relay, subscribers are current only after 2.7 s |
+| [18](018-reconnections-under-loss.md) | open | Packet loss makes subscribers reconnect, which adds to the loss |
+| [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
+| [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
+| [21](021-flood-makes-others-busy.md) | open | One flooding session gives other members BUSY |
+| [22](022-lenient-checks.md) | open | Checks are weaker than the promises |
+| [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
+| [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |
+| [25](025-refused-edit-is-published.md) | fixed | A restart publishes a refused edit |
+| [26](026-empty-export.md) | fixed | Overlapping `close` commands leave an empty `trades.csv` |
+| [27](027-session-without-rules.md) | fixed | A new session trades without its member's protections |
+| [28](028-edits-dropped.md) | fixed | `publish-config` succeeds without the edits |
+| [29](029-start-does-not-publish-password.md) | fixed | `cluster start` does not publish a replaced password |
+| [30](030-commands-demand-each-other.md) | fixed | `next-day` and `publish-config` demand each other |
+| [31](031-copy-on-a-day-that-never-began.md) | fixed | A lost `next-day` leaves its copy on a day that never began |
+| [32](032-resize-not-finished.md) | fixed | A repeat does not finish a resize |
+| [33](033-returning-member-stays-blocked.md) | fixed | A repeated `add-member` leaves the member blocked |
+| [34](034-wrong-route.md) | fixed | Gateways reject a symbol after concurrent listings |
+| [35](035-open-skips-comparison.md) | fixed | `open` does not compare a slow partition |
+| [36](036-halt-reaches-other-symbols.md) | fixed | The halt of a renamed symbol reaches other symbols |
+| [37](037-invisible-character-in-name.md) | fixed | A no-break space makes another member |
+| [38](038-history-lacks-file.md) | fixed | `config.history` lacks the replaced file |
+| [39](039-audit-truncated.md) | fixed | The audit trail cuts a command line |
+| [40](040-two-drained-replicas.md) | fixed | Two drained replicas cannot be restarted |
+| [41](041-date-begins-twice.md) | fixed | Resuming on a date that began twice skips fills |
+| [42](042-deleted-journal-segment-counts.md) | fixed | A replica acknowledges into a deleted journal segment |
+| [43](043-deleted-output-segment.md) | fixed | A deleted current output segment is never rebuilt |
+| [44](044-rollback-does-not-halt.md) | fixed | A set that was rolled back by several epochs trades on |
+| [45](045-recovery-applies-unsaved-entries.md) | fixed | A recovery applies a deposed primary's unsaved entries |
+| [46](046-lost-listing-restarts-at-one.md) | fixed | A symbol whose listing a recovery lost restarts at sequence 1 |
+| [47](047-recovery-number-reused.md) | fixed | A second recovery reuses the numbers of the first |
+| [48](048-check-misses-voided-reports.md) | fixed | `wex check` is clean after a recovery that voided fills |
+| [49](049-verify-misses-output-damage.md) | fixed | `wex journal verify` misses long damage in the output log |
+| [50](050-start-without-archive.md) | fixed | One start without the archive stops a partition for good |
+| [51](051-full-archive-stops-next-day.md) | fixed | A full archive stops every replica at the next day |
+| [52](052-mounted-archive-is-emptied.md) | fixed | `next-day` and `recover-partition` empty an archive that is a mount point |
+| [53](053-unreadable-sector.md) | fixed | One unreadable sector stops a replica at every start |
+| [54](054-grown-value-file.md) | fixed | A damaged `epoch` file that has grown is never repaired |
+| [55](055-publisher-restart-after-recovery.md) | fixed | After a recovery, each start of a publisher ends in a fatal error |
+| [56](056-mass-cancel-from-stale-login.md) | fixed | A restarted program's mass cancel covers nothing |
+| [57](057-accepted-login-does-not-fence.md) | fixed | A cut-off gateway accepts a login that fences nothing |
+| [58](058-order-command-enters-twice.md) | fixed | One wex order enter buys several times |
+| [59](059-order-command-false-refusal.md) | fixed | Wex order reports a refusal of a request that took effect |
+| [60](060-partial-cancel-undoes-replace.md) | fixed | A resent partial cancel undoes a later replace |
+| [61](061-partial-cancel-refused.md) | fixed | A partial cancel that was never sent gets DUPLICATE |
+| [62](062-busy-after-fill.md) | open | A gateway's BUSY for an order that a later login has filled |
+| [63](063-removed-account-drop-copy.md) | fixed | A removed account's fills vanish from the drop copy |
+| [64](064-stale-gateway-ends-session.md) | fixed | A gateway that missed a new day or password ends sessions |
+| [65](065-slow-listener-disconnects.md) | fixed | A slow listener makes the library drop healthy gateways |
+| [66](066-fix-primary-cut-off.md) | fixed | A FIX primary that is cut off does not hand over |
+| [67](067-cut-gateway-keeps-new-members.md) | fixed | A cut-off gateway keeps new members for up to 32 s |
+| [68](068-refusing-cut.md) | fixed | A gateway whose cut refuses connections keeps its members |
+| [69](069-healthy-gateway-disconnects.md) | fixed | A healthy gateway disconnects everybody while a partition is down |
+| [70](070-added-gateway-disconnects.md) | fixed | An added gateway disconnects its members whenever a partition is down |
+| [71](071-cut-link-and-restart.md) | fixed | One cut link and one restart stop a partition |
+| [72](072-replay-waits-for-one-disk.md) | fixed | One replica's disk holds back a replay |
+| [73](073-lagging-report-source.md) | fixed | A quiet gateway stays with a lagging backup |
+| [74](074-cancel-on-disconnect-in-stall.md) | fixed | Cancel on disconnect fires despite a login in time |
+| [75](075-short-grace-period.md) | fixed | A short grace period fires for a connected member |
+| [76](076-silent-fix-shard.md) | fixed | Cancel on disconnect takes 21 s after a silent failure of a shard |
+| [77](077-rejected-login-changes-grace-period.md) | fixed | Rejected logins restart or end the grace period |
+| [78](078-fix-drop-copy-added-late.md) | fixed | A FIX drop copy that is added during the day lacks earlier events |
+| [79](079-drop-copy-symbol-order.md) | fixed | A drop copy gets a symbol's events out of order |
+| [80](080-fix-drop-copy-void-fills.md) | fixed | A FIX drop copy is not told that a FIX session's fills are void |
+| [81](081-fix-drop-copy-after-halt.md) | fixed | After a halted shard's restart, a drop copy lacks the fills of absent sessions |
+| [82](082-fix-exec-ids-reused.md) | fixed | After a halted shard's restart, refusals reuse ExecIDs |
+| [83](083-fix-reset-after-upgrade.md) | fixed | A reset after the upgrade from the first release loses fills |
+| [84](084-fix-flags-after-upgrade.md) | fixed | After the upgrade, a replace cannot repeat its order's flags |
+| [85](085-fix-mass-cancel-count.md) | fixed | A mass cancel reports too few orders after a gateway failure |
+| [86](086-fix-cancel-behind-refused-replace.md) | fixed | A cancel that names a refused replace finds no order |
+| [87](087-fix-poss-resend-previous-day.md) | fixed | The previous day's orders take effect again with PossResend |
+| [88](088-fix-retry-of-old-order.md) | fixed | The retry of an old filled order is answered as rejected |
+| [89](089-fix-resend-request-behind-logon.md) | fixed | A ResendRequest directly behind a Logon is never answered |
+| [90](090-fix-password-in-log.md) | fixed | A plaintext Logon to a TLS port writes the password to the log |
+| [91](091-fix-probe-flood.md) | fixed | Connections without a Logon stall the FIX primary |
+| [92](092-market-fok-beyond-collar.md) | fixed | Market fill-or-kill orders beyond a collar block everybody's sweeps |
+| [93](093-fok-scan-beyond-partition-debt.md) | fixed | Fill-or-kill orders with cancel-newest escape the partition's sweep limit |
+| [94](094-closing-replace-rejected.md) | fixed | A replace that closes a post-only order is rejected |
+| [95](095-websocket-credit-lost.md) | fixed | A WebSocket subscriber that answers one of several pings never gets another book |
+| [96](096-deep-book-never-stale.md) | fixed | Ten-level subscribers keep an old book that is not marked stale |
+| [97](097-no-move-during-partial-outage.md) | fixed | While another partition has no feed, subscribers never leave a cut-off relay |
+| [98](098-slow-failover-during-partial-outage.md) | fixed | While another partition has no feed, leaving a frozen relay takes up to 5.2 s |
+| [99](099-publisher-with-old-primary.md) | fixed | A publisher that is cut off with the old primary keeps feeds over a second behind |
+| [100](100-websocket-tls-login.md) | fixed | Over TLS, a WebSocket login is refused if a long subscription follows it |
+| [101](101-glimpse-state-after-close.md) | fixed | After the close, GLIMPSE and ITCH give different trading states |
+| [102](102-itch-rejection-late.md) | fixed | A too high ITCH sequence number is rejected after 2.5 s |
+| [103](103-worker-outlives-day.md) | fixed | A worker of the old day changes the new day's files |
+| [104](104-connection-limit-leaks.md) | fixed | Open connections lower the limit at each `next-day` |
+| [105](105-publisher-use-after-free.md) | fixed | A publisher crashes at `next-day` |
+| [106](106-paused-lock-holder.md) | fixed | A paused node blocks its host's admin ports |
+| [107](107-past-day-data-root.md) | fixed | A past day names the wrong data root |
+| [108](108-damaged-snapshot-is-kept.md) | fixed | A damaged snapshot is kept instead of the intact one |
+| [109](109-recovery-skips-a-replica.md) | fixed | A recovery skips a replica that has an earlier day's kept directory |
+| [110](110-fix-outgoing-descriptors.md) | fixed | A FIX gateway runs out of file descriptors |
+| [111](111-fix-64-bit-sequence-numbers.md) | fixed | A MsgSeqNum above 2,147,483,647 gets a Logout |
+| [112](112-paused-node-blames-others.md) | fixed | A publisher that wakes from a pause records all other nodes as down |
+| [113](113-console-restart-and-new-day.md) | fixed | The console shows a restart as a failure, and a dead node as starting |
+| [114](114-console-wiped-backup.md) | fixed | The console misdescribes a wiped backup |
+| [115](115-console-figures.md) | fixed | The console counts members that have left, hides a lost feed and links to dead nodes |
+| [116](116-archive-root-not-mounted.md) | fixed | Segments move under an unmounted `archive_root` |
+| [117](117-two-replacements.md) | fixed | Two `replace` commands replace two replicas of a set |
+| [118](118-export-keeps-void-trades.md) | fixed | `trades.csv` keeps void trades after a recovery |
+| [119](119-foreign-publisher-files.md) | fixed | A publisher accepts the files of a copy of the cluster |
+| [120](120-late-stream-skips-fills.md) | fixed | A stream that opens late skips fills |
+| [121](121-empty-positions-skip-day.md) | fixed | Stored positions lose that a day is unread |
+| [122](122-login-setting-misses-partition.md) | fixed | A login's grace period never reaches a partition that was down |
+| [123](123-failover-journals-unpublished-session.md) | fixed | A failover journals an unpublished session |
+| [124](124-late-books-in-a-surge.md) | open | Three books were late in a surge without faults |
+| [125](125-fix-logon-wrong-clock.md) | fixed | A Logon with a wrong SendingTime is closed without a message |
+| [200](200-export-uses-unpublished-names.md) | fixed | `close` exports names from an unpublished edit |
+| [201](201-recovery-on-a-stale-host.md) | fixed | A host that missed `next-day` proposes the previous day's journal |
+| [202](202-next-day-ends-drain.md) | fixed | `next-day` returns drained nodes to service |
+| [203](203-fix-username-reused.md) | fixed | A removed FIX session logs in as the new owner of its username |
+| [204](204-old-host-takes-session-back.md) | fixed | A replaced host takes the session back |
+| [205](205-fix-cancel-names-late-replace.md) | fixed | The ClOrdID of a late replace names no order |
+| [206](206-fix-cancel-crosses-sweep.md) | fixed | A cancel that crosses a large sweep is told that its order was rejected |
+| [207](207-fix-unreadable-messages.md) | fixed | A FIX primary that cannot read old messages holds back a member |
+| [208](208-rebalance-loses-stale-mark.md) | fixed | A relay that returns to its planned parent keeps an old book unmarked |
+| [209](209-itch-end-lost.md) | fixed | The ITCH reader of a publisher that is paused across `next-day` never gets the day's end |
+| [210](210-raw-segment-hides-archive.md) | fixed | An interrupted repair hides an intact archived segment |
+| [211](211-start-needs-writable-archive.md) | fixed | A replica cannot start with a read-only archive |
+| [212](212-catch-up-waits-for-one-archive.md) | fixed | A backup never recovers while the primary's archive is unreadable |
+| [213](213-start-record-stalls.md) | fixed | A primary whose start record stalls never serves |
+| [214](214-return-delay-hides-wait.md) | fixed | A slow return path hides an order's wait |
+| [215](215-rate-limit-reject-after-fill.md) | fixed | A cut-off gateway rejects orders that a later login has filled |
+| [216](216-held-cancels-block-other-partition.md) | fixed | Held cancels block those for a partition that is up |
+| [217](217-incomplete-repair.md) | fixed | A repair is partial, unsynced, or trusted after a failed sync |
+| [218](218-stray-snapshot-names.md) | fixed | Other files named `snapshot-*` displace all snapshots |
+| [219](219-repeated-recovery-deletes-journals.md) | fixed | A recovery after a refused one deletes the journals |
+| [220](220-interrupted-recovery.md) | fixed | An interrupted recovery resumes without a notice, or never finishes |
+| [221](221-edit-moves-replicas.md) | fixed | An edited `host` stops all replicas |
+| [222](222-unusable-tls.md) | fixed | Unusable TLS files stop every node at `next-day` |
+| [223](223-add-node-keeps-used-port.md) | fixed | A failed `add-node` cannot be corrected |
+| [224](224-verify-ignores-saved-end.md) | fixed | `wex journal verify` accepts half a journal without `synced-end` |
+| [225](225-refused-edit-cannot-be-undone.md) | fixed | An edit that `cluster start` refused cannot be undone |
+| [226](226-fix-stopped-drop-copy.md) | fixed | A stopped FIX drop copy logs on again and gets nothing |
+| [227](227-fix-malformed-flag.md) | fixed | An order with a Reject for a malformed flag is requested again |
+| [228](228-sessions-exhaust-the-heap.md) | fixed | 65,000 active sessions exhaust a replica's heap |
+| [229](229-archive-directory-not-mounted.md) | fixed | Segments move under an unmounted `archive` directory |
+| [230](230-fix-unread-connection.md) | fixed | A FIX connection that is not read never times out |
+| [231](231-fix-isolated-order-gateway.md) | fixed | A FIX primary stays with an isolated order gateway |
+| [232](232-mass-cancel-count-owner.md) | fixed | Orders count for another mass cancel than the manual says |
+| [233](233-listing-arguments-over-http.md) | fixed | The console shows the price, collar and weight of `list-symbol` |
+| [234](234-fix-recovery-cancel-without-order.md) | fixed | A FIX drop copy reports a wrong order after a void fill |
+| [235](235-stat-error-overwrites-segment.md) | fixed | An I/O error from `stat` lets a spare file replace a journal segment |
+| [236](236-start-ignores-collars.md) | fixed | `cluster start --symbols` ignores changed collars |
+| [237](237-concurrent-restarts.md) | fixed | Two `restart` commands take two replicas of a set |
+| [238](238-export-needs-primary.md) | fixed | An unreadable block at the primary stops the export |
+| [239](239-fix-event-index-after-old-reset.md) | fixed | After an upgrade, a drop copy makes the FIX primary exit |
+| [240](240-busy-after-pause-or-partial-cut.md) | fixed | BUSY for a filled order after a pause, or a cut together with a backup |
+| [241](241-takeover-during-outage.md) | fixed | A replaced host that returns during an outage ends its standby |
+| [242](242-partition-and-gateway-down.md) | fixed | A dead gateway makes the others take a stopped partition for a cut |
+| [243](243-merged-replay-stalls-gateway.md) | fixed | A drop copy's replay of many sessions stalls its gateway |
+| [244](244-halt-before-listing.md) | fixed | `halt` succeeds for a symbol that no journal lists |
+| [245](245-second-fix-gateway-not-replaceable.md) | fixed | The second lost FIX gateway of a shard cannot be replaced |
+| [246](246-foreign-published-copy.md) | fixed | A new cluster runs on another's published copy |
+| [247](247-upgrade-adopts-refused-edit.md) | fixed | The upgrade adopts a refused edit for good |
+| [248](248-start-accepts-replaced-password.md) | fixed | A password that was replaced in a stopped cluster logs in |
+| [249](249-corrected-date-never-begins.md) | fixed | A mistyped date can never be traded |
+| [250](250-fix-side-cancel-false-success.md) | fixed | A mass cancel with a Side reports success for nothing |
+| [251](251-first-command-drops-edit.md) | fixed | A copy's first command drops an edit |
+| [252](252-closed-login-ends-successor.md) | fixed | A dead program's held login ends its successor |
+| [253](253-open-waits-for-down-partition.md) | fixed | `open` keeps healthy partitions closed while one is down |
+| [254](254-edit-renames-gateways.md) | fixed | `publish-config` stops renamed gateways |
+| [255](255-two-lost-hosts-not-replaceable.md) | fixed | Two lost hosts of three cannot be replaced |
+| [256](256-recovery-voids-intact-fills.md) | fixed | A recovery cannot keep intact entries that are not recorded as saved |
+| [257](257-fix-drop-copy-gap-after-upgrade.md) | fixed | An upgrade keeps the gap of a drop copy that was added during the day |
+| [258](258-fix-busy-after-halted-shard.md) | fixed | After a halted shard's restart, the resend of an accepted order gets busy |
+| [259](259-clone-commands-original.md) | fixed | A command in an edited clone reaches the original cluster |
+| [260](260-rejected-login-in-slow-sync.md) | fixed | A login that is rejected after a slow sync ends the grace period |
+| [261](261-gateway-fails-during-outage.md) | fixed | A gateway's exit during an outage makes the others disconnect their members |
