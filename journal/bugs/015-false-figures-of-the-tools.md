@@ -22,5 +22,7 @@ busy replies.
 **Test.** `FeedPromisesTest`: `shouldCountAPauseAsAnOutageIfThePrimaryWroteAnEntryBeforeItSteppedDown`, and
 `shouldKeepTheDeadlineIfThePrimaryWorkedAgainBeforeTheElection` for its limit. `FeedStatisticsTest`.
 
-**Cost.** An idle second that ends up to 250 ms before a primary's failure counts as an outage. A run with a late update reads its histories
+**Cost.** The check is weaker: an idle period of any length from one second that ends up to 250 ms before a primary's failure counts as an
+outage, and excuses a feed that was late throughout it. Before, only one that ended with the failure did.
+A run with a late update reads its histories
 once more.

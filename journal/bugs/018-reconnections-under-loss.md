@@ -4,7 +4,8 @@ Status: open.
 
 **Found by.** The runs with 150,000 and 250,000 subscribers, and `benchmarks/feed-congestion`.
 
-**Symptom.** On a network without spare capacity, subscribers miss the one-second limit.
+**Symptom.** On a network without spare capacity, subscribers miss the one-second limit. After repeated silences and one lost packet, a
+subscriber takes up to 2.9 s to leave a dead relay.
 
 **Cause.** A subscriber cannot tell lost retransmissions from a dead relay. It must try another within about 750 ms to keep the limit, and
 that costs more packets than staying.

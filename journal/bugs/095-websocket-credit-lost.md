@@ -15,4 +15,5 @@ heartbeats.
 
 **Test.** `WebSocketCreditTest`.
 
-**Cost.** Up to 20 more pings a second for a subscriber without credit.
+**Cost.** Up to 20 more pings a second for a subscriber without credit. Such a subscriber also gets no heartbeats, so the limit of one
+second of silence now holds only while it answers pings.

@@ -10,10 +10,9 @@ Status: fixed.
 a saved entry.
 
 **Fix.** A checkpoint has the checksums of its last journal entry and of the last ITCH block. The publisher reads that entry again, and
-until it has matched, publishes no book and tells no node that it has seen an entry. If it differs, does not start at that position, or is
-past the primary's end, the publisher rebuilds in the same process. A replica does not take such a position for damage in its journal.
+until it has matched, publishes no book and tells no node that it has seen an entry. If it differs, does not start at that position, or stays past a primary's end for a second, the publisher rebuilds in the same process. A replica does not take such a position for damage in its journal.
 
 **Test.** `ForeignCheckpointTest`.
 
 **Cost.** Checkpoint format 3, so each publisher replays the day once at the upgrade. A restarted publisher has no books, not even stale
-ones, until a replica serves. A deposed primary or a damaged entry can cause a needless rebuild.
+ones, until a replica serves. Damage of that very entry on the replica can cause a needless rebuild.

@@ -53,6 +53,9 @@ final class JournalFollower {
     /** Longer than an election, so that an ordinary failover does not mark every book as stale. */
     private static final long MAX_CURRENT_LAG_NS = MILLISECONDS.toNanos(450);
 
+    /** A deposed primary rightly lacks the latest entries, but steps down long before this. */
+    private static final long MISSING_START_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
+
     /** Receives the journal. */
     interface Listener {
         /** Handles the next entry. {@code entry} is valid only during the call. */
@@ -244,7 +247,12 @@ final class JournalFollower {
             }
         }
         link.savedPosition = entries.savedPosition();
-        if (!isStartVerified() && link.role == ReplicaRole.PRIMARY && link.savedPosition < start.position()) {
+        if (isStartVerified() || link.role != ReplicaRole.PRIMARY || link.savedPosition >= start.position()) {
+            link.missingStartDeadlineNs = Long.MAX_VALUE;
+        } else if (loop.getNowNs() < link.missingStartDeadlineNs) {
+            link.missingStartDeadlineNs =
+                    Math.min(link.missingStartDeadlineNs, loop.getNowNs() + MISSING_START_TIMEOUT_NS);
+        } else {
             rejectStart();
             return;
         }
@@ -266,6 +274,7 @@ final class JournalFollower {
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
         private long savedPosition;
+        private long missingStartDeadlineNs = Long.MAX_VALUE;
 
         ReplicaLink(NodeConfig replica, Credentials credentials) {
             replicaName = replica.name();
@@ -324,6 +333,9 @@ final class JournalFollower {
                 return;
             }
             role = status.role();
+            if (epoch != status.epoch()) {
+                missingStartDeadlineNs = Long.MAX_VALUE;
+            }
             epoch = status.epoch();
             highestEpoch = Math.max(highestEpoch, epoch);
             if (role != ReplicaRole.RECOVERING) {

@@ -59,7 +59,7 @@ public final class PublisherNode implements ManagedNode {
         books = new PublisherBooks(loop, engine, listings, cluster.settings().feedIntervalMs());
         itchFeed = new ItchFeed(
                 loop, disk, cluster, node, engine, checkpoint.header().itch(), new ItchStorageListener());
-        itchFeed.servePreviousSession(earlierDirectories.stream()
+        itchFeed.serveEarlierSessions(earlierDirectories.stream()
                 .map(loop.getIoScheduler()::createPacedDisk)
                 .toList());
         checkpointer = new Checkpointer(loop, disk, cluster, node, checkpoint, itchFeed, failures);

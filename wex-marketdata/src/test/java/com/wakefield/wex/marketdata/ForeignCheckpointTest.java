@@ -37,7 +37,7 @@ class ForeignCheckpointTest {
         feed.runFor(500);
         feed.getProcess("replica-0-0").resume();
 
-        assertThatThrownBy(() -> feed.runFor(500)).hasStackTraceContaining(RebuildRequiredException.class.getName());
+        assertThatThrownBy(() -> feed.runFor(1_500)).hasStackTraceContaining(RebuildRequiredException.class.getName());
         assertThat(subscriber.updateCount).isZero();
         assertThat(feed.getReplica(0).getLastSeenEpoch()).isZero();
 

@@ -118,6 +118,21 @@ class PublisherNodeTest {
     }
 
     @Test
+    void shouldKeepACheckpointThatOnlyADeposedPrimaryLacks() {
+        feed.getReplica(0).stopReplicating();
+        feed.tradeFor(3_000);
+        feed.getProcess(PUBLISHER).crash();
+        startWithOneReplica();
+        feed.runFor(300);
+
+        feed.getProcess("replica-0-0").execute(() -> feed.getReplica(0).setRole(ReplicaRole.RECOVERING));
+        feed.startNode("replica-0-1");
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+
+        assertThat(feed.getReplica(1).getLastSubscribedPosition()).isPositive();
+    }
+
+    @Test
     void shouldCheckpointALargeStateByReplayingTheJournal() {
         for (int index = 0; index < Checkpointer.MAX_COPIED_ORDER_COUNT + 1; index++) {
             enterRestingOrder(index);

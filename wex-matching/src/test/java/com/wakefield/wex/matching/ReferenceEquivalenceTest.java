@@ -25,12 +25,12 @@ import org.agrona.MutableDirectBuffer;
 class ReferenceEquivalenceTest {
     private static final int INPUT_COUNT = 10_000;
 
-    @Property(tries = 150, seed = "20270108", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 200, seed = "20270108", shrinking = ShrinkingMode.OFF)
     void shouldReportTheSameBytesAsTheReferenceAcrossSnapshots(@ForAll long seed) throws IOException {
         compareAcrossSnapshots(seed, false);
     }
 
-    @Property(tries = 150, seed = "20270110", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 200, seed = "20270110", shrinking = ShrinkingMode.OFF)
     void shouldReportTheSameBytesAsTheReferenceUnderProtectionsAndHalts(@ForAll long seed) throws IOException {
         compareAcrossSnapshots(seed, true);
     }
@@ -50,7 +50,7 @@ class ReferenceEquivalenceTest {
         }
     }
 
-    @Property(tries = 30, seed = "20270109", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 40, seed = "20270109", shrinking = ShrinkingMode.OFF)
     void shouldReportTheSameBytesForWholeEntriesOnBooksLargeEnoughToPrefetch(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<ReportCopy> expectedReports = new ArrayList<>();

@@ -276,8 +276,9 @@ final class ClusterNode extends SupervisedProcess {
         } else if (processesWithDeletedFiles.contains(process)
                 && (failure instanceof DataDeletedException || failure.getCause() instanceof NoSuchFileException)) {
             RunLog.record(getName(), "stopped: its files were deleted");
-        } else if (failure instanceof RebuildRequiredException) {
-            // A deposed primary, or a replica with a damaged entry, cannot confirm an intact checkpoint either.
+        } else if (failure instanceof RebuildRequiredException
+                && cluster.getReplicas(config.partition()).stream().anyMatch(ClusterNode::isDamaged)) {
+            // A replica cannot tell a damaged entry from a position at which no entry starts.
             RunLog.record(getName(), "stopped: no replica has confirmed its checkpoint");
         } else if (failure instanceof ForeignDataException
                 && (hasForeignDisk || (isDamaged() && message.startsWith("the archive")))) {

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The complete ITCH log of the previous trading day. A reader whose publisher failed during the change of day has no
+ * The complete ITCH log of an earlier trading day. A reader whose publisher failed during the change of day has no
  * other source of that day's last messages.
  */
 record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position end) {
@@ -52,8 +52,11 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
         disk.syncDirectory();
     }
 
+    /** A day with the same date has the same session name, and so does not count. */
     boolean precedes(ItchBlocks next) {
-        return format.partition() == next.partition() && format.day().precedes(next.day());
+        return format.partition() == next.partition()
+                && format.day().precedes(next.day())
+                && format.day().tradingDay() != next.day().tradingDay();
     }
 
     /** Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file. */

@@ -15,7 +15,6 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,13 +82,12 @@ public final class ItchFeed implements AutoCloseable {
         return disk.exists(ItchLog.FILE_NAME);
     }
 
-    /** Also serves the latest earlier session that has ended in one of {@code directories}. This blocks. */
-    public void servePreviousSession(List<Disk> directories) {
+    /** Also serves the earlier sessions that have ended in {@code directories}. This blocks. */
+    public void serveEarlierSessions(List<Disk> directories) {
         directories.stream()
                 .flatMap(directory -> EndedSession.readFile(directory).stream())
                 .filter(session -> session.precedes(format))
-                .max(Comparator.comparingInt(session -> session.format().day().dayCounter()))
-                .ifPresent(session -> itchServer.addEndedSession(
+                .forEach(session -> itchServer.addEndedSession(
                         session.name(), sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)));
     }
 
