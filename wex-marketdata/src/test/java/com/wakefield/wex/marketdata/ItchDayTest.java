@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolVersion;
@@ -105,6 +107,29 @@ class ItchDayTest {
         assertThat(late.getMessages())
                 .isEqualTo(reader.getMessages().stream().skip(100).toList());
         assertThat(late.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldGiveADateThatBeginsAgainANewSessionName() {
+        ClusterConfig cluster = TestClusters.createCluster(List.of(1));
+        ClusterConfig repeated = new ClusterConfig(
+                cluster.day(),
+                cluster.settings(),
+                cluster.nodes(),
+                cluster.listings(),
+                cluster.accounts(),
+                cluster.clusterSecret(),
+                cluster.tls(),
+                cluster.members(),
+                cluster.removedSessions(),
+                List.of(new MarketCommand(MarketCommand.Action.RENUMBER, "1")),
+                cluster.renamedSymbols(),
+                cluster.revision());
+        feed = new SimulatedFeed(1, new MockPartition(TestClusters.LISTINGS), repeated);
+        reader = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1);
+        feed.runFor(20);
+
+        assertThat(reader.packets.get(0)).startsWith("A270108Q000");
     }
 
     @Test

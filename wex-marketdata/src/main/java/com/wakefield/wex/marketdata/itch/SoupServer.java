@@ -32,6 +32,7 @@ final class SoupServer implements Agent {
 
     private final int tradingDay;
     private final int partition;
+    private final int firstRecoveryNumber;
     private final Quota readerQuota;
     private final CursorFactory cursorFactory;
     private final Map<String, CursorFactory> endedSessionsByName = new HashMap<>();
@@ -62,6 +63,7 @@ final class SoupServer implements Agent {
             CursorFactory cursorFactory) {
         this.tradingDay = cluster.tradingDay();
         this.partition = node.partition();
+        this.firstRecoveryNumber = cluster.getFirstRecoveryNumber();
         this.accounts = cluster.getAccounts(AccessProtocol.ITCH);
         this.readerQuota = new Quota(maxReaderCount);
         this.cursorFactory = cursorFactory;
@@ -91,7 +93,7 @@ final class SoupServer implements Agent {
     }
 
     String getSessionName() {
-        char letter = SESSION_LETTERS.charAt(recoveryNumber % SESSION_LETTERS.length());
+        char letter = SESSION_LETTERS.charAt((firstRecoveryNumber + recoveryNumber) % SESSION_LETTERS.length());
         return String.format(Locale.ROOT, "%06d%c%03d", tradingDay % 1_000_000, letter, partition);
     }
 
