@@ -16,5 +16,5 @@ names the partitions without a publisher. The browser links only to consoles who
 **Test.** `ConsoleFaultsIT`: `shouldCountOnlyTheFixMembersThatAreLoggedOn` and
 `shouldShowAPartitionWithoutPublishersAndLinkOnlyToLiveConsoles`.
 
-**Cost.** `wex_member_connections` no longer includes FIX sessions. The page's content security policy allows the icons of up
+**Cost.** A new gauge, `wex_native_connections`. The page's content security policy allows the icons of up
 to twelve other consoles.

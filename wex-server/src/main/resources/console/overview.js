@@ -48,7 +48,7 @@ export function createFigures(cluster) {
     createFigure("Resting orders", formatCount(sumMetric(allPublishers, "resting_orders")), ""),
     createFigure(
       "Member connections",
-      formatCount(sumValues([sumMetric(cluster.getNodes("gateway"), "member_connections"), fixSessionCount])),
+      formatCount(sumValues([sumMetric(cluster.getNodes("gateway"), "native_connections"), fixSessionCount])),
       cluster.fixShards.length > 0 ? `FIX sessions: ${formatCount(fixSessionCount)}` : "",
     ),
     createFigure("Subscribers", formatCount(sumMetric(cluster.getNodes("publisher", "relay"), "feed_subscribers")), ""),

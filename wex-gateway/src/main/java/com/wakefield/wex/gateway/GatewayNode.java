@@ -87,9 +87,10 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public void collectMetrics(MetricSink sink) {
+        sink.addGauge("member_connections", "The connections of members and drop copies.", connections.getCount());
         sink.addGauge(
-                "member_connections",
-                "The connections of native members and drop copies.",
+                "native_connections",
+                "The member connections that are not FIX gateways'.",
                 connections.getNativeCount());
         requestMeter.collectMetrics(sink);
         partitions.forEach(partition -> partition.collectMetrics(sink));
