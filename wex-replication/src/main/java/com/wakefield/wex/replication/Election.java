@@ -285,7 +285,9 @@ final class Election {
         long savedPosition = statuses.stream()
                 .mapToLong(Peer.Status::recordedSavedPosition)
                 .reduce(storage.getRecordedSavedPosition(), Math::max);
-        if (ownEnd.position() == 0 && savedPosition > 0) {
+        boolean hasReadError = storage.getJournal().wasShortenedByReadError()
+                || statuses.stream().anyMatch(status -> status.syncedEnd().equals(Storage.UNKNOWN_END));
+        if (ownEnd.position() == 0 && savedPosition > 0 && !hasReadError) {
             stopIfJournalsStayEmpty();
             return false;
         }

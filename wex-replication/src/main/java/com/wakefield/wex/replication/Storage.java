@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /** A replica's data: the journal, the state machine and output log that are derived from it, and their snapshots. */
 final class Storage<S extends StateMachine> implements AutoCloseable {
+    static final JournalEnd UNKNOWN_END = new JournalEnd(Long.MAX_VALUE, Long.MAX_VALUE);
+
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
     private final EventLoop loop;
@@ -83,9 +85,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
      * Returns how far the journal once reached. After a read error, that has no bound while the replica is recovering.
      */
     JournalEnd getReachedEnd(boolean recovering) {
-        return recovering && journal.wasShortenedByReadError()
-                ? new JournalEnd(Long.MAX_VALUE, Long.MAX_VALUE)
-                : syncer.getSyncedEnd();
+        return recovering && journal.wasShortenedByReadError() ? UNKNOWN_END : syncer.getSyncedEnd();
     }
 
     JournalSyncer getSyncer() {

@@ -101,6 +101,35 @@ class ArchiveFaultTest {
     }
 
     @Test
+    void shouldNotTakeThreeUnreadableJournalsAsEmpty() {
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica -> getArchive(replica).setFailingReads(name -> true));
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).extracting(TestReplica::getFailure).containsOnlyNulls();
+    }
+
+    @Test
+    void shouldLeaveAnEarlierDaysVolumeUnchangedAndMarkItAsInherited() {
+        SimulatedDisk.Image volume = getArchive(backup).createImage();
+        List<String> names = getArchive(backup).listFiles();
+        replicaSet.setDay(replicaSet.getDay().createNextDay(2027_01_09));
+        replicaSet.restartAll();
+        getArchive(backup).restoreImage(volume);
+        replicaSet.saveInputs(100);
+        replicaSet.finishBackgroundWork();
+        backup.crash();
+
+        ArchiveLocation.markIfOfEarlierDay(backup.getDisk(), TestReplicaSet.LOG_SIZES, replicaSet.getDay());
+        backup.start();
+
+        replicaSet.assertConvergence();
+        assertThat(getArchive(backup).listFiles()).isEqualTo(names);
+    }
+
+    @Test
     void shouldMoveNoSegmentUnderABareMountPoint() {
         getArchive(backup).open(ArchiveLocation.OWNER_FILE_NAME).close();
         ArchiveLocation.recordUse(backup.getDisk(), true);

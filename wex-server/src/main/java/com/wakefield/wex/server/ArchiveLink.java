@@ -3,8 +3,11 @@ package com.wakefield.wex.server;
 import static com.wakefield.wex.replication.log.ArchiveLocation.OWNER_FILE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.replication.log.ArchiveLocation;
+import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
@@ -41,7 +44,7 @@ final class ArchiveLink {
     private final Path dataDirectory;
     private final Optional<ArchiveRoot> root;
     private final Disk disk;
-    private final Path link;
+    private volatile Path link;
 
     /** The same for each attempt, so that failures leave at most one directory. */
     private final String archiveId = UUID.randomUUID().toString();
@@ -95,6 +98,7 @@ final class ArchiveLink {
     /** Returns a new archive if the data directory needs one. Otherwise it claims one that an operator has added. */
     Optional<Path> prepareArchive() {
         try {
+            IdentityFile.read(disk).ifPresent(identity -> detectInheritedVolume(identity.day()));
             if (root.isPresent()) {
                 root.get().requireMounted();
             }
@@ -116,6 +120,16 @@ final class ArchiveLink {
             return parent.isPresent() ? Optional.of(createArchive(parent.get())) : Optional.empty();
         } catch (IOException e) {
             throw describeFailure(e);
+        }
+    }
+
+    /**
+     * Stops using a volume that is mounted in the data directory if it has the segments of a day before {@code day}.
+     */
+    void detectInheritedVolume(ClusterDay day) {
+        if (FileSystemDisk.isMountPoint(link)) {
+            ArchiveLocation.markIfOfEarlierDay(disk, LogSizes.DEFAULTS, day);
+            link = dataDirectory.resolve(ArchiveLocation.getName(disk));
         }
     }
 

@@ -88,6 +88,7 @@ final class NodeRunner {
         ArchiveLink archiveLink =
                 new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
         if (nodeConfig.kind().isReplicated()) {
+            archiveLink.detectInheritedVolume(startConfig.day());
             archiveLink.attachArchive();
         }
         LOG.info(

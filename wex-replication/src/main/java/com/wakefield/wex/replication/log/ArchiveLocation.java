@@ -1,9 +1,11 @@
 package com.wakefield.wex.replication.log;
 
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 
 /** Finds the archive of a data directory, and tells an archive that is not mounted from an empty one. */
@@ -46,6 +48,19 @@ public final class ArchiveLocation {
                         .isPresent()) {
             throw createError(getName(disk) + " in " + disk + " has lost its " + OWNER_FILE_NAME
                     + "; mount the archive, or delete " + USED_MARKER_NAME + " to copy its segments from the peers");
+        }
+    }
+
+    /** Recognizes an inherited archive by its segments, if it was not mounted at the move or the marker is lost. */
+    public static void markIfOfEarlierDay(Disk disk, LogSizes sizes, ClusterDay day) {
+        if (isInherited(disk)) {
+            return;
+        }
+        List<DataIdentity> identities = new SegmentIdentities(disk, sizes).readArchiveIdentities();
+        if (!identities.isEmpty()
+                && identities.stream().allMatch(identity -> identity.day().precedes(day))) {
+            disk.open(INHERITED_MARKER_NAME).close();
+            disk.syncDirectory();
         }
     }
 

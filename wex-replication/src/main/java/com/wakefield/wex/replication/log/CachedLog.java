@@ -159,6 +159,10 @@ public abstract class CachedLog implements AutoCloseable {
         cache.free();
     }
 
+    final LogSizes getSizes() {
+        return sizes;
+    }
+
     final Worker getIoWorker() {
         return ioWorker;
     }

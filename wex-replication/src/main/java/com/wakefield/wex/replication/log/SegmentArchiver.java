@@ -23,14 +23,16 @@ public final class SegmentArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
     private final SegmentDirectory directory;
+    private final LogSizes sizes;
     private final Worker worker;
     private final BackgroundFailures failures;
     private long requestedPosition;
     private boolean requested;
     private boolean running;
 
-    SegmentArchiver(SegmentDirectory directory, Worker worker, BackgroundFailures failures) {
+    SegmentArchiver(SegmentDirectory directory, LogSizes sizes, Worker worker, BackgroundFailures failures) {
         this.directory = directory;
+        this.sizes = sizes;
         this.worker = worker;
         this.failures = failures;
     }
@@ -83,6 +85,7 @@ public final class SegmentArchiver {
         if (segmentPosition >= limitPosition) {
             return false;
         }
+        directory.findIdentity().ifPresent(new SegmentIdentities(directory.getDisk(), sizes)::requireArchiveIdentity);
         String name = directory.getCompressedName(segmentPosition);
         directory.getDisk().openReadOnly(name).ifPresent(source -> moveFile(source, segmentPosition, archive.get()));
         return true;

@@ -45,7 +45,7 @@ public final class SegmentCompressor {
         Native.load();
         this.log = log;
         this.directory = log.getPacedDirectory();
-        this.archiver = new SegmentArchiver(directory, archiveWorker, log.getFailures());
+        this.archiver = new SegmentArchiver(directory, log.getSizes(), archiveWorker, log.getFailures());
         this.worker = worker;
         this.maxDeferredBytes = computeMaxDeferredBytes();
     }

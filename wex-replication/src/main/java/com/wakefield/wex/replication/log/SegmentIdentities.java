@@ -5,6 +5,7 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,18 +47,28 @@ public final class SegmentIdentities {
     /** Throws a {@link ForeignDataException} if a local segment, or the archive's first, has another identity. */
     public void requireIdentity(DataIdentity expected) {
         readLocalIdentities().forEach((name, identity) -> identity.requireEqualTo(expected, name + " in " + disk));
+        requireArchiveIdentity(expected);
+    }
+
+    void requireArchiveIdentity(DataIdentity expected) {
+        readArchiveIdentities().forEach(identity -> identity.requireEqualTo(expected, "the archive of " + disk));
+    }
+
+    /** Returns the identity of the first archived segment of each log, where it is readable. */
+    List<DataIdentity> readArchiveIdentities() {
+        List<DataIdentity> identities = new ArrayList<>();
         for (SegmentDirectory log : logs) {
             try {
                 log.findArchive()
                         .ifPresent(archive -> log.listCompressedSegments(archive)
                                 .limit(1)
                                 .forEach(position -> readCompressedIdentity(log, archive, position)
-                                        .ifPresent(identity ->
-                                                identity.requireEqualTo(expected, "the archive " + archive))));
+                                        .ifPresent(identities::add)));
             } catch (UncheckedIOException e) {
                 LOG.warn("cannot read the identity of the archive: {}", e.getMessage());
             }
         }
+        return identities;
     }
 
     /** Returns the names of the raw segments that have no intact header. */
