@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** A command marks its nodes as leaving before it reads their peers, and backs off if one is marked. A node drains or restarts only
 under an unexpired mark.
 
-**Test.** `MaintenanceGuardsIT.shouldRestartTwoReplicasInTurnForConcurrentCommands`. Without the fix it fails only when the commands overlap
-closely.
+**Test.** `MaintenanceGuardsIT.shouldRestartTwoReplicasInTurnForConcurrentCommands`. It passed in its one run without the fix, because the
+commands must overlap closely. `InterruptedCommandsIT.shouldNotRestartAReplicaWhileAnotherCommandIsAboutToRestartItsPeer` forces that order.
 
 **Cost.** A killed command delays others by up to 15 s.

@@ -12,6 +12,7 @@ import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.ReservedCommandIds;
+import com.wakefield.wex.server.MaintenanceOperations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,6 +135,26 @@ class InterruptedCommandsIT extends SystemTestBase {
         runAdmin("restart replica-0-1 replica-0-2");
 
         waitForNodes(4, hasField("ready", true));
+    }
+
+    @Test
+    void shouldNotRestartAReplicaWhileAnotherCommandIsAboutToRestartItsPeer() {
+        startCluster(1);
+        try (AdminClient client = createClient()) {
+            Runnable announce = () -> client.callNodes(
+                    client.getConfig().getReplicas(0).subList(1, 2),
+                    MaintenanceOperations.ANNOUNCE,
+                    new MaintenanceOperations.Announcement(1));
+            announce.run();
+
+            WexProcess restart = startAdmin("restart replica-0-2 --timeout 20");
+            WexProcess.waitUntil("the end of the restart", () -> {
+                announce.run();
+                return !restart.getHandle().isAlive();
+            });
+
+            restart.expectFailure("another command is restarting or draining replica-0-1");
+        }
     }
 
     @Test
