@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** Its first fix trusted any responsive replica, and counted silence from when the gateway noticed it.
 
-**Fix.** Only the primary counts, from the last probe that it answered. What remains is bug 62.
+**Fix.** Only the primary counts, from the last probe that it answered. After a long pause, a gateway forwards an expired
+order, so that the partition answers it. What remains is bug 62.
 
-**Test.** `GatewayRefusalTest.shouldAnswerUnavailableWhileCutOffFromALaterLogin`.
+**Test.** `GatewayRefusalTest.shouldAnswerUnavailableWhileCutOffFromALaterLogin`,
+`shouldLeaveTheRefusalToThePartitionAfterALongPause`.
 
 **Cost.** None.

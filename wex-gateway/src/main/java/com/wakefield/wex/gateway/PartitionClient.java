@@ -166,6 +166,13 @@ final class PartitionClient implements ReplicaLink.Listener {
         return reachability.mayBeCutOff() && loop.getNowNs() - lastContactNs >= MIN_SILENCE_NS;
     }
 
+    /** Returns whether the primary counts as responsive only because this process has been paused. */
+    boolean hasStalePrimaryStatus() {
+        return primary != null
+                && primary.isResponsive()
+                && loop.getNowNs() - primary.getProber().getAnsweredSentNs() >= MIN_SILENCE_NS;
+    }
+
     /** Returns whether the input to which {@link #forward} gave {@code linkSequence} has been matched. */
     boolean isAcknowledged(long linkSequence) {
         return linkSequence < window.getFirstSequence();

@@ -83,9 +83,10 @@ final class SessionRoute {
 
     /** Forwards {@code input}, which has waited since {@code arrivalNs}, or holds it, or refuses it as too old. */
     void submit(OrderInputDecoder input, long arrivalNs) {
-        // If an earlier copy may have taken effect, only the partition knows the answer. It expires this one too.
+        // If another copy may have taken effect, only the partition knows the answer. It expires this one too.
         if (loop.getNowNs() - arrivalNs > QueueDelayController.MAX_QUEUED_NS
                 && !Requests.isCancel(input.request().action())
+                && !partition.hasStalePrimaryStatus()
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
             refuseAsBusy(input);
         } else if (confirmed && !waiting && partition.hasCredit(session, 0)) {

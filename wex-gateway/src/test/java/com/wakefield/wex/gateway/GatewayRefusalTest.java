@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -53,6 +54,20 @@ class GatewayRefusalTest {
         assertThat(List.of(member.waitForAnswer(expiringOrderId), member.waitForAnswer(rateLimitedOrderId)))
                 .extracting(ReportDecoder::reportType, ReportDecoder::reason)
                 .containsExactly(tuple(UNAVAILABLE, Reason.NONE), tuple(UNAVAILABLE, Reason.RATE_LIMIT));
+    }
+
+    @Test
+    void shouldLeaveTheRefusalToThePartitionAfterALongPause() {
+        SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
+        gateway.pause();
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(1_000);
+        gateway.resume();
+
+        ReportDecoder answer = member.waitForAnswer(orderId);
+
+        assertThat(answer.reportType()).isEqualTo(BUSY);
+        assertThat(answer.reportSequence()).isOne();
     }
 
     @Test
