@@ -8,6 +8,9 @@ Status: open.
 with its jitter margin, is left out of the 5 ms. With synced journals, a simulated stall of 3 ms showed as 1,793 µs, and orders were
 accepted after one of 7 ms.
 
+The margin also errs the other way. With backups 70 ms away and 50% jitter, an idle shard answered 1,227 of 2,000 orders with busy;
+`OverloadTest.shouldRefuseNothingBecauseOfTheJitterOfDistantBackups` is an expected failure for that.
+
 **Cause.** The age of a resent order began at the resend. For the save, the shard subtracts the recent minimum plus a margin of up to that
 minimum plus 5 ms, because it cannot tell a slow path from a queue.
 

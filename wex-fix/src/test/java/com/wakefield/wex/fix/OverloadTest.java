@@ -285,13 +285,32 @@ class OverloadTest {
     @ParameterizedTest
     @CsvSource({"4,PRIMARY", "20,PRIMARY", "70,PRIMARY", "4,BACKUP", "70,BACKUP"})
     void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs, Node.Role endpointRole) {
+        assertThat(countAcceptedWithDistantBackups(oneWayLatencyMs, oneWayLatencyMs / 2, endpointRole))
+                .isEqualTo(2_000);
+    }
+
+    /** With this jitter, a round trip can exceed twice the minimum, which counts as queueing. */
+    @Test
+    @ExpectedFailure(bug = 8, message = "orders that an idle shard has accepted")
+    void shouldRefuseNothingBecauseOfTheJitterOfDistantBackups() {
+        for (int seed = 1; seed <= 200; seed++) {
+            exchange.close();
+            exchange = new TestExchange(
+                    seed, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES, Map.of("sync_before_ack", "false"));
+
+            assertThat(countAcceptedWithDistantBackups(70, 0, Node.Role.PRIMARY))
+                    .as("orders that an idle shard has accepted")
+                    .isEqualTo(2_000);
+        }
+    }
+
+    /** The part of {@code oneWayLatencyMs} beyond {@code fixedDelayMs} varies by 50%. */
+    private int countAcceptedWithDistantBackups(int oneWayLatencyMs, int fixedDelayMs, Node.Role endpointRole) {
         for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {
             for (NodeConfig target : exchange.getConfig().getFixGateways(0)) {
                 SimulatedLink link = exchange.getSimulation().getNetwork().getLink(source.host(), target.host());
-                // A round trip of over twice the minimum counts as queueing, so the jitter is 25% of the latency, not
-                // 50%.
-                link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs) / 2);
-                link.setFixedDelayNs(MILLISECONDS.toNanos(oneWayLatencyMs) / 2);
+                link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs - fixedDelayMs));
+                link.setFixedDelayNs(MILLISECONDS.toNanos(fixedDelayMs));
             }
         }
         exchange.killAndWipe(exchange.getFixPrimary());
@@ -303,7 +322,7 @@ class OverloadTest {
             exchange.runForMs(1);
         }
 
-        assertThat(countAcceptedOrders(member, 2_000)).isEqualTo(2_000);
+        return countAcceptedOrders(member, 2_000);
     }
 
     @Test
