@@ -226,3 +226,53 @@ This covers the changes to existing tests and checks between d91f78b and dfebec4
 
 `QUEUE_LIMIT`'s check of send times is new, and lenient. It allows 255 ms in real runs and 10 ms in the simulator, and skips FIX. So a clean
 `wex chaos` run shows only that no native order was grossly late.
+
+## Fifth review
+
+This covers 1e1347b, b0fb0be, and the changes to existing tests, checks and promises between fbfc45e and d9e1530. All verdicts are model-labelled.
+They come from reading, except that five released test methods were run on 287cc1f, and the nine rewritten planted bugs on 543e457.
+
+| Change | Verdict |
+|---|---|
+| System tests and `wex order` retry after `BUSY` (1e1347b) | Weaker: none shows that a first order is accepted (bug 22). They still detect a lost order, an extra login, and IDs that continue from the previous day. `OrderIT` compares a drop copy's `BUSY` reports again |
+| `RecoverPartitionIT` retries after `BUSY` (b0fb0be) | As strict for report numbers, the notice and reused IDs. It had no bound; now ten attempts |
+| The FIX `OverloadTest` halves the jitter of distant backups | Weaker, and changed after a failure: with the released jitter, an idle shard refuses orders. One of the five released cases is now an expected failure of bug 8; the other four run only with less jitter |
+| It sends 50 orders before it measures `QueuedMicros` | Weaker: the released case gave 2,349 µs, below its limit of 2,500. That case is an expected failure of bug 8 |
+| `wex check` counts a gap before an epoch's last 250 ms as an outage | The old rule was wrong, but this one is weaker: an idle period of any length that ends then excuses a stale feed |
+| The simulator lets a publisher discard its checkpoint | Weaker. Now only while a replica of its partition is damaged |
+| `ReleasedClientIT` repeats its failover | Necessary, since the order may have reached a backup, but weaker. Now three at most |
+| `ReferenceDataIT` expects a warning instead of the primary's error | As strict: `InterruptedCommandsIT` now asserts the error |
+| `SessionProtocolTest` doubled its ring; `NetworkCutTest` paused two replicas instead of three | Each hid a defect. Both are restored, and the defects fixed |
+| `MemoryLimitTest` lost its reset; `RandomJournal` spread its seeds over three rule versions | Weaker. The reset is restored, and there are a third more seeds |
+| `DelayedUpdatesTest`, `SequenceGapTest`, `FieldCoverageTest`, `OperatorCommandsTest`, the tests of FIX resets, drop copies and SendingTime | As strict: the old forms asserted or needed a bug |
+| `ConfigDistributionTest` expects a retry; `ReleasedFormatTest` replays instead of loading an old snapshot | As strict for the new behavior |
+| `MigrationIT`, `HandshakeTest`, `HaltTest`, `ClientLibraryTest`, fixtures with session rules, the reference book's rules 3 | As strict |
+| Nine planted bugs rewritten | As strict: each is still caught. That of a FIX resend now removes two guards |
+| `wex check` times FIX orders and finds voided reports; the simulator checks stale marks; shorter limits in `CancelOnDisconnectTest` and `ClientScenarioTest` | Stricter |
+
+The arguments in [bugs](bugs/README.md) that no fix exists, or that none is needed:
+
+| Bug | Argument | Model-labelled verdict |
+|---|---|---|
+| 2 | A frozen process cannot refuse a connection | Holds. A supervisor's watchdog is left to try |
+| 3 | A gateway cannot tell a split from a failure | Holds. A client that asks a second gateway is left to try. fbfc45e moved these members after a silent cut |
+| 4 | An intact disk looks like an old image | Holds only after a crash, and among replicas alone. A message at a clean stop, and gateways as witnesses, are left to try |
+| 8 | A slow path looks like a queue | Two failed attempts, not a proof. Counting the whole wait keeps the limit, at the price of more `BUSY` |
+| 10 | A sequenced order cannot be refused | Holds: a backup may have reported its fill |
+| 13 | An unmarked repeat looks like a new order | Holds only while partitions store no ClOrdID. That is left to try |
+| 14, 62 | An unsaved refusal cannot bind another connection | Holds only for a prompt `BUSY`. `UNAVAILABLE` until the mark is saved is left to try |
+| 15 | The console's p99 was compared with an unlike figure | Plausible; not measured again |
+| 16 | A dead shard looks like a link that is moving | Holds only for a silent shard. Refused connections prove an exit, which is left to try |
+| 18, 19 | Packet loss looks like a dead relay; a process starts too slowly | Both hold for this design. A standby connection is left to try for 18 |
+| 26 | The reproduction's trigger cannot occur | Holds, and `AtomicFileTest` forces the same order |
+| 256 | One journal cannot show whether its tail was saved | Holds |
+
+These promises became narrower, which is no fix:
+
+- Guarantee 7 holds per partition, and needs `highestSentOrderId` across connections. Without syncing, a blocked write causes a failover. Other pages already said both.
+- A FIX mass cancel with a Side lets a covered order trade until its own cancel is sequenced (bug 11).
+- A cancel without an OrderID can name only a limited number of refused replaces (bug 86).
+- A feed failover can still take 2.9 s after packet loss (bug 17; open as part of 18).
+- A WebSocket client without credit gets no heartbeats (bug 95).
+- A partition that is down can disconnect members if a gateway goes silent too (bugs 69 and 242; open as part of 3).
+- Cancel on disconnect waits up to 3 s after a failover (bug 75), and a replica does not start without its archive (bug 50).
