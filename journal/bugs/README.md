@@ -191,3 +191,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [259](259-clone-commands-original.md) | fixed | A command in an edited clone reaches the original cluster |
 | [260](260-rejected-login-in-slow-sync.md) | fixed | A login that is rejected after a slow sync ends the grace period |
 | [261](261-gateway-fails-during-outage.md) | fixed | A gateway's exit during an outage makes the others disconnect their members |
+| [262](262-repeated-date-itch-session.md) | fixed | A date that begins again reuses its ITCH session name |
+| [263](263-earlier-days-volume-blocks-start.md) | fixed | A mounted archive with an earlier day's segments stops a start |
+| [264](264-unreadable-journals-taken-as-empty.md) | fixed | Three unreadable journals are taken as empty |
