@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The publisher records each symbol's last announced state, also in its checkpoint, and a snapshot repeats that.
 
-**Test.** `ItchDayTest.shouldGiveASnapshotTheTradingStatesThatItHasAnnounced`. `ItchCompatibilityTest` shows that ITCH has the bytes of both
+**Test.** `ItchDayTest.shouldGiveASnapshotTheTradingStatesThatItchHasAnnounced`. `ItchCompatibilityTest` shows that ITCH has the bytes of both
 releases.
 
 **Cost.** One byte per symbol in the checkpoint.

@@ -11,7 +11,8 @@ anyway.
 
 **Attempts.** It was not reproduced. Three surges of 50,000 messages/s with 1,000 subscribers on three cores had 6 to 11% `BUSY` and checked
 clean, with catch-up times up to 480 ms. In 300 simulated peaks of uneven load, a reader of ten deep books at 4.6 kB/s took at most 692 ms,
-so the credit window alone does not explain it. The full rate was not run again.
+so the credit window alone does not explain it. Six [runs at the full rate](../cost-of-the-fixes.md) on 32 cores, three of them of the second release,
+checked clean, with at most 2% `BUSY` and catch-up times of 571 to 773 ms.
 
 **Test.** None: no deterministic case is known.
 
