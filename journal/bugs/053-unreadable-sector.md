@@ -9,8 +9,8 @@ Status: fixed.
 **Cause.** Only a wrong checksum counted as damage.
 
 **Fix.** A read error is damage in every file that has a checksum. A raw segment is read page by page up to the error. Linux cannot write a
-part of an unreadable page, so a repair first overwrites the whole page. A journal that a read error has shortened counts as damaged in a
-cold election, whatever `synced-end` says. Nothing is truncated, because the error may be transient.
+part of an unreadable page, so a repair first overwrites the whole page. A journal that a read error has shortened prevents a
+cold election (bug 265). Nothing is truncated, because the error may be transient.
 
 The simulator (seeds 21325, 21843 and 23285) then found that a set waited for good if a transient error had hidden its best journal. Such a
 replica now repeats the read every second while there is no primary, and starts again in the same process once it succeeds.

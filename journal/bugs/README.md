@@ -194,3 +194,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [262](262-repeated-date-itch-session.md) | fixed | A date that begins again reuses its ITCH session name |
 | [263](263-earlier-days-volume-blocks-start.md) | fixed | A mounted archive with an earlier day's segments stops a start |
 | [264](264-unreadable-journals-taken-as-empty.md) | fixed | Three unreadable journals are taken as empty |
+| [265](265-cold-election-during-read-error.md) | fixed | A cold election discards entries that a read error hides |
+| [266](266-old-book-after-a-change-of-backup.md) | open | An old book is not marked stale after a publisher changes its backup |
+| [267](267-valid-checkpoint-discarded.md) | open | A publisher discards a valid checkpoint |

@@ -287,7 +287,16 @@ final class Election {
                 .reduce(storage.getRecordedSavedPosition(), Math::max);
         boolean hasReadError = storage.getJournal().wasShortenedByReadError()
                 || statuses.stream().anyMatch(status -> status.syncedEnd().equals(Storage.UNKNOWN_END));
-        if (ownEnd.position() == 0 && savedPosition > 0 && !hasReadError) {
+        if (hasReadError) {
+            // The other copy of a hidden entry may have been on a disk that is now empty or old.
+            if (!reportedLostEntries) {
+                reportedLostEntries = true;
+                LOG.error(
+                        "cannot elect a primary while a read error hides a part of one replica's journal; repair its disk or archive");
+            }
+            return false;
+        }
+        if (ownEnd.position() == 0 && savedPosition > 0) {
             stopIfJournalsStayEmpty();
             return false;
         }

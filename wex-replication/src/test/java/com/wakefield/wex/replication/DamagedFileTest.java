@@ -81,6 +81,32 @@ class DamagedFileTest {
         replicaSet.assertConvergence();
     }
 
+    @Test
+    void shouldElectNoPrimaryWhileAReadErrorHidesTheLastCopyOfASavedEntry() {
+        backup.crash();
+        replicaSet.saveInputs(1);
+        TestReplica source = replicaSet.waitForPrimary();
+        for (TestReplica replica : replicaSet.getReplicas()) {
+            if (replica != backup) {
+                replica.losePower();
+                if (replica != source) {
+                    replica.getDisk().wipe();
+                }
+            }
+        }
+        source.getDisk().setFailingReads(name -> name.matches("journal-.*log"));
+        source.listFiles("saved-end").forEach(source.getDisk()::delete);
+
+        replicaSet.getReplicas().forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicaSet.getReplicas()).noneMatch(TestReplica::isServing);
+        source.getDisk().setFailingReads(name -> false);
+        assertThat(replicaSet.waitForFailure(source)).isInstanceOf(DataDeletedException.class);
+        source.start();
+        replicaSet.assertConvergence();
+    }
+
     @ParameterizedTest
     @CsvSource({"epoch, true", "synced-end, true", "saved-end, true", "synced-end, false", "saved-end, false"})
     void shouldRepairAValueFileThatHasGrown(String name, boolean restarts) {
