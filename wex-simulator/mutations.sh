@@ -17,7 +17,7 @@ test=ReplicationScenarioTest#shouldNotVoteForAJournalThatLacksAnUnsyncedSavedEnt
   define_mutation vote-by-the-synced-end Election \
   '.compareTo(storage.getJournalEnd())' '.compareTo(storage.getSyncer().getSyncedEnd())'
 define_mutation overwrite-the-unwritten-backlog Journal \
-  'getWrittenPosition() > maxBacklog' 'getWrittenPosition() < 0'
+  'getWrittenPosition() > maxBacklog;' 'getWrittenPosition() < 0;'
 test=replication.DiskFaultTest#shouldNotCountEntriesThatAFailedSyncLeftInThePageCache \
   define_mutation trust-the-page-cache-after-a-failed-sync Journal \
   'rewriteEntries(durablePosition);' ''
