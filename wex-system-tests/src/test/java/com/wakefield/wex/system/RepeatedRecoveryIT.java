@@ -112,7 +112,9 @@ class RepeatedRecoveryIT extends SystemTestBase {
         for (int index = 0; index < 3; index++) {
             Files.delete(workingDirectory.resolve("D/started/fix-shard-0." + index));
         }
-        startWex("node --dir D --name fix-gateway-0-2");
+        WexProcess third = startWex("node --dir D --name fix-gateway-0-2");
+        // A node shows as recovering before it has opened its journal.
+        third.waitWhileRunning(() -> third.readErrors().contains("loaded the state"));
         waitForNodes(1, hasField("name", "fix-gateway-0-2").and(hasField("role", "recovering")));
 
         runWex(replaceCommand);
