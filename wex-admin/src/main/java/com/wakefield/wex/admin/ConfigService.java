@@ -40,6 +40,7 @@ public final class ConfigService {
     private final ConfigAcceptor acceptor;
     private ConfigVersion version;
     private boolean areEditableFilesCurrent;
+    private volatile NodeConfig runningNode;
 
     /** Completes when the node has applied {@link #version}. Null until a quorum has confirmed the first. */
     private @Nullable CompletableFuture<?> application;
@@ -60,13 +61,14 @@ public final class ConfigService {
         this.store = store;
         this.applier = applier;
         this.version = storedVersion;
+        this.runningNode = node;
         this.acceptor = new ConfigAcceptor(storedVersion, node);
         this.nodeCredentials = createNodeCredentials(version.directory());
         updateLogins();
         registry.register(ConfigOperations.READ, this::readFiles);
         registry.register(NodeCheck.QUERY, (username, files) -> {
             requireCurrentLogins(username);
-            return NodeCheck.checkFiles(files, version.directory().path(), node);
+            return NodeCheck.checkFiles(files, version.directory().path(), runningNode);
         });
         // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
         int partition = node.kind() == NodeKind.REPLICA
@@ -78,6 +80,11 @@ public final class ConfigService {
     /** Returns what the nodes of {@code directory} log in with at each other's admin ports. */
     public static Credentials createNodeCredentials(ClusterDirectory directory) {
         return new Credentials(NODE_USERNAME, directory.readSecret());
+    }
+
+    /** Call this before the node opens the ports of {@code node}. Thread-safe. */
+    public void setRunningNode(NodeConfig node) {
+        runningNode = node;
     }
 
     private void requireCurrentLogins(String username) {

@@ -14,6 +14,11 @@ public interface ManagedNode extends Node {
      */
     default void onConfigChange(ClusterConfig config) {}
 
+    /** Returns whether the node is not ready because, among any other causes, it cannot serve {@code partition}. */
+    default boolean lacksPartition(int partition) {
+        return false;
+    }
+
     /**
      * Returns false while clients are reading the end of the trading day. The next day waits a few seconds for them.
      */

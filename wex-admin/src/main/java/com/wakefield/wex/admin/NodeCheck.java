@@ -5,19 +5,24 @@ import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * What a cluster file would mean for one running node, which alone knows its identity and its host's files.
  *
  * @param hasSameIdentity whether the node runs with the host, generation and internal ports that the file gives it
- * @param tlsErrors why the node could not open its ports with the file's TLS tables
+ * @param listenErrors why the node could not open the file's ports with the file's TLS tables
  */
-public record NodeCheck(boolean hasSameIdentity, List<String> tlsErrors) {
+public record NodeCheck(boolean hasSameIdentity, List<String> listenErrors) {
     public static final Operation<ConfigFiles, NodeCheck> QUERY =
             new Operation<>("check-config", ConfigFiles.class, NodeCheck.class);
 
@@ -38,7 +43,7 @@ public record NodeCheck(boolean hasSameIdentity, List<String> tlsErrors) {
         } catch (InputException e) {
             throw new OperationException("invalid configuration: " + e.getMessage(), e);
         }
-        List<String> tlsErrors = new ArrayList<>();
+        List<String> listenErrors = new ArrayList<>();
         for (Service service : node.ports().keySet()) {
             try {
                 file.tls().createServerContext(service);
@@ -46,9 +51,25 @@ public record NodeCheck(boolean hasSameIdentity, List<String> tlsErrors) {
                     file.tls().createClientContext(service);
                 }
             } catch (InputException e) {
-                tlsErrors.add(String.valueOf(e.getMessage()));
+                listenErrors.add(String.valueOf(e.getMessage()));
             }
         }
-        return new NodeCheck(file.nodes().stream().anyMatch(other -> haveSameIdentity(node, other)), tlsErrors);
+        Optional<NodeConfig> editedNode = file.nodes().stream()
+                .filter(other -> haveSameIdentity(node, other))
+                .findFirst();
+        editedNode.stream()
+                .flatMap(edited -> edited.ports().values().stream())
+                .filter(port -> !node.ports().containsValue(port))
+                .forEach(port -> findBindError(node.host(), port).ifPresent(listenErrors::add));
+        return new NodeCheck(editedNode.isPresent(), listenErrors);
+    }
+
+    private static Optional<String> findBindError(String host, int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(host, port));
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of("cannot listen on " + new Endpoint(host, port) + ": " + e.getMessage());
+        }
     }
 }

@@ -262,12 +262,6 @@ public record ClusterConfig(
                 .reduce(0, Math::max);
     }
 
-    /** Returns whether a matcher that lists {@code symbol} during the day must halt it. */
-    public boolean isListedAsHalted(String symbol) {
-        return renamedSymbols.stream()
-                .anyMatch(rename -> rename.halted() && rename.newSymbol().equals(symbol));
-    }
-
     public List<String> listSymbols() {
         return listings.stream().map(Listing::symbol).toList();
     }

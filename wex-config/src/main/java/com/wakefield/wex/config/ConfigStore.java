@@ -155,18 +155,17 @@ public final class ConfigStore {
      * @throws IllegalArgumentException if running nodes cannot apply the change
      */
     public ConfigFiles editFiles(ConfigFiles files, long newRevision, Consumer<ClusterDirectory> editor) {
-        Path draftPath = createDraftDirectory();
-        try {
-            files.writeWithSecret(path, draftPath);
-            ClusterDirectory draft = ClusterDirectory.open(draftPath);
+        return applyToDraft(files, draft -> {
             ClusterConfig oldConfig = draft.loadConfig();
             editor.accept(draft);
-            ConfigVersion edited = ConfigVersion.read(ClusterDirectory.open(draftPath), draftPath);
+            ConfigVersion edited = ConfigVersion.read(ClusterDirectory.open(draft.path()), draft.path());
             ConfigTransitions.requireValid(oldConfig, edited.config());
             return new ConfigFiles(newRevision, edited.files().textsByName());
-        } finally {
-            IoUtil.delete(draftPath.toFile(), true);
-        }
+        });
+    }
+
+    public ClusterConfig parseFiles(ConfigFiles files) {
+        return applyToDraft(files, ClusterDirectory::loadConfig);
     }
 
     /**
@@ -242,6 +241,16 @@ public final class ConfigStore {
         } catch (InputException | UncheckedIOException e) {
             LOG.warn("cannot update the editable files of {}: {}", path, e.getMessage());
             return false;
+        }
+    }
+
+    private <T> T applyToDraft(ConfigFiles files, Function<ClusterDirectory, T> function) {
+        Path draftPath = createDraftDirectory();
+        try {
+            files.writeWithSecret(path, draftPath);
+            return function.apply(ClusterDirectory.open(draftPath));
+        } finally {
+            IoUtil.delete(draftPath.toFile(), true);
         }
     }
 

@@ -97,6 +97,11 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     }
 
     @Override
+    public boolean lacksPartition(int partition) {
+        return !partitions.get(partition).hasPrimary();
+    }
+
+    @Override
     public boolean isReady() {
         // The health monitor calls this 50 times a second, so it must not allocate.
         for (int index = 0; index < partitions.size(); index++) {

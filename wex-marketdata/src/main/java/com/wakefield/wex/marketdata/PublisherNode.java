@@ -28,6 +28,7 @@ import java.util.List;
  */
 public final class PublisherNode implements ManagedNode {
     private final EventLoop loop;
+    private final int ownPartition;
     private final MarketMetrics marketMetrics = new MarketMetrics();
     private final MatchingEngine engine;
     private final PublisherBooks books;
@@ -48,6 +49,7 @@ public final class PublisherNode implements ManagedNode {
     public PublisherNode(
             EventLoop loop, Disk disk, List<Disk> earlierDirectories, ClusterConfig cluster, NodeConfig node) {
         this.loop = loop;
+        this.ownPartition = node.partition();
         List<Listing> listings = cluster.listings().stream()
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
@@ -82,6 +84,11 @@ public final class PublisherNode implements ManagedNode {
         books.getConflator().collectMetrics(sink);
         failures.collectMetrics(sink);
         marketMetrics.collectMetrics(sink, engine, loop.getNowNs());
+    }
+
+    @Override
+    public boolean lacksPartition(int partition) {
+        return partition == ownPartition && !follower.isCurrent();
     }
 
     @Override

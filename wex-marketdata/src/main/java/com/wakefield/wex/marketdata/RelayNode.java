@@ -106,7 +106,8 @@ public final class RelayNode implements ManagedNode {
                 PartitionSet.of(IntStream.range(0, partitionCount).filter(this::lacksPartition)));
     }
 
-    private boolean lacksPartition(int partition) {
+    @Override
+    public boolean lacksPartition(int partition) {
         return links.get(node.tier() == 1 ? partition : 0)
                 .getMissingPartitions()
                 .contains(partition);

@@ -5,6 +5,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.CredentialsFile;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.MembersFile;
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
@@ -16,9 +17,11 @@ import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /**
@@ -57,6 +60,22 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         return new ReferenceData(config, partition, config.getSessionRules());
     }
 
+    /**
+     * Returns the new symbols of renames that {@code statuses} do not list yet, and that must start halted. The old
+     * symbol's book decides, since it may have been halted or resumed after the rename was published.
+     */
+    public static List<String> listInheritedHalts(ClusterConfig config, Collection<PartitionStatus> statuses) {
+        return config.renamedSymbols().stream()
+                .filter(rename -> findBook(statuses, rename.newSymbol())
+                        .map(SymbolStatus::delisted)
+                        .orElse(true))
+                .filter(rename -> findBook(statuses, rename.oldSymbol())
+                        .map(SymbolStatus::halted)
+                        .orElse(rename.halted()))
+                .map(Rename::newSymbol)
+                .toList();
+    }
+
     /** Returns the differences from the matcher whose state is {@code status}. */
     public List<Difference> listDifferences(PartitionStatus status) {
         List<Difference> differences = new ArrayList<>();
@@ -89,13 +108,14 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     private void compareSymbols(PartitionStatus status, List<Difference> differences) {
+        List<String> inheritedHalts = listInheritedHalts(config, List.of(status));
         Map<String, Listing> listings = new LinkedHashMap<>();
         config.listings().forEach(listing -> listings.put(listing.symbol(), listing));
         for (SymbolStatus book : status.symbols()) {
             String symbol = Symbols.decode(book.symbol());
             Listing listing = listings.remove(symbol);
             if (listing != null) {
-                compareListing(listing, book, differences);
+                compareListing(listing, book, inheritedHalts, differences);
             } else if (!book.delisted()) {
                 differences.add(new Difference(
                         "symbol " + symbol + " is listed, but not in " + SymbolsFile.NAME,
@@ -105,13 +125,14 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         }
         for (Listing listing : listings.values()) {
             if (listing.partition() == partition) {
-                differences.add(
-                        describeNewListing(listing, List.of(encodeSymbolRules(listing), encodeFirstHalt(listing))));
+                differences.add(describeNewListing(
+                        listing, List.of(encodeSymbolRules(listing), encodeFirstHalt(listing, inheritedHalts))));
             }
         }
     }
 
-    private void compareListing(Listing listing, SymbolStatus book, List<Difference> differences) {
+    private void compareListing(
+            Listing listing, SymbolStatus book, List<String> inheritedHalts, List<Difference> differences) {
         DirectBuffer priceInput = ControlInputs.encodeReferencePrice(book.symbol(), listing.referencePrice());
         if (listing.partition() != partition) {
             // A delisted symbol stays too: its sequence numbers continue, and retries of its orders must find their
@@ -125,7 +146,12 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         if (book.delisted()) {
             DirectBuffer relistInput = ControlInputs.encodeDelisting(book.symbol(), false);
             differences.add(describeNewListing(
-                    listing, List.of(priceInput, encodeSymbolRules(listing), encodeFirstHalt(listing), relistInput)));
+                    listing,
+                    List.of(
+                            priceInput,
+                            encodeSymbolRules(listing),
+                            encodeFirstHalt(listing, inheritedHalts),
+                            relistInput)));
             return;
         }
         if (listing.referencePrice() != book.referencePrice()) {
@@ -173,6 +199,14 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         }
     }
 
+    private static Optional<SymbolStatus> findBook(Collection<PartitionStatus> statuses, String symbol) {
+        long encodedSymbol = Symbols.encode(symbol);
+        return statuses.stream()
+                .flatMap(status -> status.symbols().stream())
+                .filter(book -> book.symbol() == encodedSymbol)
+                .findFirst();
+    }
+
     private static Difference describeNewListing(Listing listing, List<DirectBuffer> inputs) {
         return new Difference(
                 "symbol " + listing.symbol() + " is in " + SymbolsFile.NAME + ", but not listed",
@@ -190,8 +224,8 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     /** The halt of a delisted book must not pass to the next company with that symbol. */
-    private DirectBuffer encodeFirstHalt(Listing listing) {
-        return ControlInputs.encodeHalt(Symbols.encode(listing.symbol()), config.isListedAsHalted(listing.symbol()));
+    private static DirectBuffer encodeFirstHalt(Listing listing, List<String> inheritedHalts) {
+        return ControlInputs.encodeHalt(Symbols.encode(listing.symbol()), inheritedHalts.contains(listing.symbol()));
     }
 
     private static DirectBuffer encodeSymbolRules(Listing listing) {

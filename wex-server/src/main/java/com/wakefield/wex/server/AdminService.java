@@ -23,6 +23,7 @@ final class AdminService implements AutoCloseable {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final CompletableFuture<Boolean> synchronization = new CompletableFuture<>();
     private final AdminServer server;
+    private final ConfigService configService;
     private @Nullable ConfigVersion version;
     private @Nullable Attachment attachment;
     private boolean closed;
@@ -34,13 +35,17 @@ final class AdminService implements AutoCloseable {
 
     AdminService(ConfigStore store, ConfigVersion storedVersion, NodeConfig node) {
         server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
-        new ConfigService(loop, server, store, storedVersion, node, this::applyVersion);
+        configService = new ConfigService(loop, server, store, storedVersion, node, this::applyVersion);
         new Thread(this::runLoop, "admin").start();
     }
 
     /** Returns a future that completes once replicas have confirmed that {@link #getVersion} is current. */
     CompletableFuture<?> getSynchronization() {
         return synchronization;
+    }
+
+    void setRunningNode(NodeConfig node) {
+        configService.setRunningNode(node);
     }
 
     synchronized ConfigVersion getVersion() {

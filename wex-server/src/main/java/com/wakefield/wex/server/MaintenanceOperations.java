@@ -4,16 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.transport.EventRecorder;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,21 +71,25 @@ public final class MaintenanceOperations {
             boolean detached,
             Node.Role role,
             boolean ready,
+            List<Integer> missingPartitions,
             boolean leaving,
             boolean drainRequested,
             boolean drained) {}
 
     private final OperationRegistry registry;
-    private final Node node;
+    private final ManagedNode node;
+    private final int partitionCount;
     private final Map<Announcement, Long> expiryTimesNs = new HashMap<>();
 
-    private MaintenanceOperations(OperationRegistry registry, Node node) {
+    private MaintenanceOperations(OperationRegistry registry, ManagedNode node, int partitionCount) {
         this.registry = registry;
         this.node = node;
+        this.partitionCount = partitionCount;
     }
 
-    static void registerAll(OperationRegistry registry, Node node, EventRecorder eventRecorder) {
-        MaintenanceOperations operations = new MaintenanceOperations(registry, node);
+    static void registerAll(
+            OperationRegistry registry, ManagedNode node, int partitionCount, EventRecorder eventRecorder) {
+        MaintenanceOperations operations = new MaintenanceOperations(registry, node, partitionCount);
         registry.register(STATE, (operator, request) -> operations.getState());
         operations.registerAction(HANDOVER, node::startHandover);
         registry.register(ANNOUNCE, (operator, announcement) -> {
@@ -152,6 +159,10 @@ public final class MaintenanceOperations {
                 DETACHED,
                 node.getRole(),
                 node.isReady(),
+                IntStream.range(0, partitionCount)
+                        .filter(node::lacksPartition)
+                        .boxed()
+                        .toList(),
                 RESTART_REQUESTED.get() || !expiryTimesNs.isEmpty(),
                 DRAIN_REQUESTED.get(),
                 node.isDrained());

@@ -149,7 +149,7 @@ final class NodeRunner {
 
     private void startServices(ManagedNode node, OperationRegistry registry, ArchiveLink archiveLink) {
         node.registerOperations(registry);
-        MaintenanceOperations.registerAll(registry, node, loop.getEventRecorder());
+        MaintenanceOperations.registerAll(registry, node, startConfig.getPartitionCount(), loop.getEventRecorder());
         if (node instanceof ReplicatedNode replicated) {
             archiveLink.startMaintenance(loop, replicated.getReplica().getFailures());
             registry.register(

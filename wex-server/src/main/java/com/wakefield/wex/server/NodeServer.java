@@ -93,6 +93,7 @@ public final class NodeServer {
                 openDataDirectory(version).moveEarlierDay(version.config().day());
                 break;
             }
+            admin.setRunningNode(nodeConfig.get());
             prepareDataDirectory(version, nodeConfig.get());
             recoveredAs =
                     new NodeRunner(version, nodeConfig.get(), recoveredAs).runTradingDay(admin, stopRequest::isDone);

@@ -3,11 +3,17 @@ package com.wakefield.wex.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.admin.ConfigOperations;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.RenamedSymbolsFile;
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
@@ -20,6 +26,8 @@ import java.time.LocalDate;
 import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that fail halfway or are repeated. Exit status 0 must mean that the work is done. */
 class InterruptedCommandsIT extends SystemTestBase {
@@ -114,6 +122,57 @@ class InterruptedCommandsIT extends SystemTestBase {
         runAdmin("list-symbol ACME 10");
 
         assertThat(runAdmin("status")).doesNotContain("ACME", "BOLT", "ZETA");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldPassAHaltThatFollowsAnInterruptedRenameToTheNewSymbol(boolean changesPartition) {
+        startCluster(changesPartition ? 2 : 1);
+        runAdmin("close");
+        Listing renamed = loadClusterConfig().listings().get(1);
+        runAdmin("delist-symbol ZETA");
+        try (AdminClient client = createClient()) {
+            client.publishConfig(draft -> {
+                        SymbolsFile.write(draft.path().resolve(SymbolsFile.NAME), List.of(renamed));
+                        RenamedSymbolsFile.write(draft.path(), List.of(new Rename("ACME", "ZETA", false)));
+                    })
+                    .requireComplete();
+        }
+
+        runAdmin("halt ACME");
+        runAdmin("rename-symbol ACME ZETA");
+        runAdmin("open");
+
+        startWex("order enter --dir D buy 1 ZETA 10").expectFailure("halted");
+    }
+
+    @Test
+    void shouldDiscardADelistingThatOneReplicaAcceptedBeforeTheOpen() {
+        startCluster(1);
+        runAdmin("close");
+        ConfigStore store = new ConfigStore(workingDirectory.resolve("D"));
+        ConfigVersion version = store.loadPublishedVersion();
+        ConfigFiles proposal = store.editFiles(
+                version.files(),
+                version.getRevision() + 1,
+                draft -> SymbolsFile.write(
+                        draft.path().resolve(SymbolsFile.NAME),
+                        version.config().listings().subList(0, 1)));
+        try (AdminClient client = createClient()) {
+            List<NodeConfig> acceptors = version.config().getReplicas(0).subList(2, 3);
+            client.callNodes(acceptors, ConfigOperations.RESERVE, new ConfigOperations.Revision(proposal.revision()));
+            assertThat(client.callNodes(acceptors, ConfigOperations.ACCEPT, proposal)
+                            .replies()
+                            .values())
+                    .containsExactly(new ConfigOperations.Vote(true, proposal.revision()));
+        }
+        killNodes(findNodes(hasField("name", "replica-0-2")));
+        runAdmin("open");
+        runWex("cluster start --dir D");
+
+        runAdmin("rotate-credential native-2");
+
+        assertThat(loadClusterConfig().listSymbols()).containsExactly("ACME", "ZETA");
     }
 
     @Test

@@ -2,6 +2,8 @@ package com.wakefield.wex.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.testsupport.TestCertificate;
 import java.io.IOException;
@@ -61,6 +63,55 @@ class MaintenanceGuardsIT extends SystemTestBase {
                         .sorted()
                         .map(line -> line.contains("has requested a restart")))
                 .containsExactly(true, false, true, false);
+    }
+
+    @Test
+    void shouldRestartOneNodeForOverlappingCommands() {
+        createCluster(OPTIONS);
+        String command = "admin restart --dir D gateway-0";
+
+        List<WexProcess> commands =
+                Stream.generate(() -> startWex(command)).limit(3).toList();
+
+        commands.forEach(WexProcess::expectSuccess);
+        enterFirstOrder("order enter --dir D buy 1 ACME 10");
+    }
+
+    @Test
+    void shouldMaintainGatewaysAndRelaysWhileAPartitionIsDown() {
+        TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\nZETA,10\n");
+        createCluster("--partitions 2 --gateways 2 --publishers 1 --relays 1" + OPTIONS);
+        killNodes(findNodes(hasField("partition", 1).and(hasField("kind", "replica"))));
+
+        runWex("admin restart --parallel gateway-0 relay-1-0 publisher-0-0 publisher-1-0 --dir D --timeout 10");
+        runWex("admin drain gateway-0 --dir D --timeout 10");
+
+        startWex("admin drain gateway-1 --dir D").expectFailure("no other node is ready");
+    }
+
+    @Test
+    void shouldRefuseAClientPortThatAnotherProgramUses() throws IOException {
+        createCluster(OPTIONS);
+        int port = reservePorts();
+        Path file = workingDirectory.resolve("D/cluster.toml");
+        ClusterFile clusterFile = ClusterFile.read(file);
+        clusterFile
+                .withNodes(clusterFile.nodes().stream()
+                        .map(node -> node.name().equals("gateway-0") ? node.withPort(Service.ORDER, port) : node)
+                        .toList())
+                .write(file);
+        runWex("admin close --dir D");
+
+        for (String command : List.of(
+                "admin publish-config --dir D", "admin next-day --dir D --confirm --start-timeout 90 2999-01-02")) {
+            try (ServerSocket socket = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
+                startWex(command).expectFailure("gateway-0 would exit", "127.0.0.1:" + socket.getLocalPort());
+            }
+            runWex(command);
+        }
+
+        // The gateway itself now listens on the port.
+        runWex("admin next-day --dir D 2999-01-03 --confirm");
     }
 
     @Test

@@ -33,6 +33,17 @@ class OverlappingCommandsIT extends SystemTestBase {
     private static final int GROUP_SIZE = 3;
     private static final List<String> DIRECTORIES = List.of("D", "desk-1", "desk-2");
 
+    private static final List<KillStep> CONFIG_STEPS =
+            List.of(KillStep.NONE, KillStep.DRAFTED, KillStep.ACCEPTED, KillStep.STORED, KillStep.EXPORTING);
+    private static final List<KillStep> TOPOLOGY_STEPS =
+            List.of(KillStep.NONE, KillStep.DRAFTED, KillStep.ACCEPTED, KillStep.STORED, KillStep.STARTED);
+    private static final Map<String, List<KillStep>> MAINTENANCE_STEPS = Map.of(
+            "add-node", TOPOLOGY_STEPS,
+            "replace", TOPOLOGY_STEPS,
+            "restart", List.of(KillStep.NONE, KillStep.LEAVING, KillStep.STARTED),
+            "drain", List.of(KillStep.NONE, KillStep.LEAVING),
+            "handover", List.of(KillStep.NONE, KillStep.LEAVING));
+
     private final Random random = new Random(Long.parseLong(System.getenv().getOrDefault("WEX_COMMAND_SEED", "1")));
 
     private enum KillStep {
@@ -40,7 +51,9 @@ class OverlappingCommandsIT extends SystemTestBase {
         DRAFTED,
         ACCEPTED,
         STORED,
-        EXPORTING
+        EXPORTING,
+        LEAVING,
+        STARTED
     }
 
     private record Invocation(
@@ -61,6 +74,53 @@ class OverlappingCommandsIT extends SystemTestBase {
             assertChangesInForce(dayNumber);
             assertThat(findPids()).isEqualTo(pids);
         }
+    }
+
+    @Test
+    void shouldApplyEveryMaintenanceCommandAndKeepTheBook() throws IOException {
+        TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\n");
+        createCluster("--gateways 2 --sessions 3 --symbols listed.csv --set reserved_orders=1000");
+        copyClusterDirectory("desk-1");
+        copyClusterDirectory("desk-2");
+        runWex("order enter --dir D --session 1 buy 1 ACME 10");
+        String addGateway = "add-node gateway-2 --kind gateway" + allocatePorts();
+
+        runInGroups(addGateway, addGateway, "add-node gateway-3 --kind gateway" + allocatePorts());
+        runInGroups(
+                "drain gateway-0",
+                "drain replica-0-0",
+                "restart gateway-1",
+                "halt ACME",
+                "disable-member member-2",
+                "add-operator second");
+        waitForNodes(2, hasField("ready", false).and(hasField("role", "down").negate()));
+        runInGroups("restart gateway-0", "restart --kind gateway", "restart replica-0-0");
+
+        destroyNode(findNodes(hasField("name", "replica-0-1")).get(0));
+        String replace = "replace replica-0-1 --new-host 127.0.0.2";
+        runInGroups(replace, replace, "remove-operator second");
+        waitForNodes(7, hasField("ready", true));
+        runInGroups(
+                "restart replica-0-0",
+                "restart replica-0-2",
+                "handover --partition 0",
+                "resume ACME",
+                "enable-member member-2",
+                "open");
+        runInGroups("publish-config", "list-symbol NEW 10", "restart replica-0-1");
+
+        waitForNodes(7, hasField("ready", true));
+        for (String directory : DIRECTORIES) {
+            runWex("admin status --operator admin --dir " + directory);
+            assertThat(ClusterDirectory.load(workingDirectory.resolve(directory)))
+                    .isEqualTo(loadClusterConfig());
+            assertThat(workingDirectory.resolve(directory + "/operators.csv"))
+                    .content()
+                    .doesNotContain("second");
+        }
+        assertThat(loadClusterConfig().getReplicas(0).get(1).host()).isEqualTo("127.0.0.2");
+        runWex("order enter --dir D --session 1 buy 1 NEW 10");
+        assertThat(runWex("order enter --dir D --session 2 sell 1 ACME 10")).contains("filled ");
     }
 
     private void changeOpenMarket(int dayNumber) {
@@ -135,8 +195,17 @@ class OverlappingCommandsIT extends SystemTestBase {
         List<String> shuffled = new ArrayList<>(List.of(commands));
         Collections.shuffle(shuffled, random);
         for (int index = 0; index < shuffled.size(); index += GROUP_SIZE) {
-            runTogether(shuffled.subList(index, index + GROUP_SIZE))
-                    .forEach(failure -> startRepeat(failure).expectSuccess());
+            runTogether(shuffled.subList(index, index + GROUP_SIZE)).forEach(this::repeatCommand);
+        }
+    }
+
+    private void repeatCommand(Invocation failure) {
+        WexProcess repeat = startRepeat(failure);
+        if (failure.arguments.startsWith("replace") && repeat.waitForExit() != 0) {
+            // An earlier attempt has started the replacement.
+            repeat.expectFailure("only a node that is down can be replaced");
+        } else {
+            repeat.expectSuccess();
         }
     }
 
@@ -145,14 +214,17 @@ class OverlappingCommandsIT extends SystemTestBase {
         ClusterConfig oldConfig = loadClusterConfig();
         List<Invocation> invocations = new ArrayList<>();
         for (String arguments : commands) {
-            String directory = DIRECTORIES.get(random.nextInt(DIRECTORIES.size()));
-            KillStep killStep = KillStep.values()[random.nextInt(KillStep.values().length)];
+            String name = arguments.split(" ", 2)[0];
+            boolean startsNodes = name.matches("add-node|replace|restart");
+            String directory = startsNodes ? "D" : DIRECTORIES.get(random.nextInt(DIRECTORIES.size()));
+            List<KillStep> killSteps = MAINTENANCE_STEPS.getOrDefault(name, CONFIG_STEPS);
+            KillStep killStep = killSteps.get(random.nextInt(killSteps.size()));
             invocations.add(new Invocation(
                     arguments,
                     directory,
                     killStep,
                     System.currentTimeMillis(),
-                    startWex("admin " + arguments + " --timeout 8 --dir " + directory)));
+                    startWex("admin " + arguments + " --operator admin --timeout 8 --dir " + directory)));
         }
         await("exit of " + commands)
                 .atMost(Duration.ofMinutes(10))
@@ -176,6 +248,9 @@ class OverlappingCommandsIT extends SystemTestBase {
         Path directory = workingDirectory.resolve(invocation.directory);
         return switch (invocation.killStep) {
             case NONE -> false;
+            // A node logs each request that takes it out of service.
+            case LEAVING -> hasNewEntry(workingDirectory.resolve("D/logs"), ".*", invocation);
+            case STARTED -> hasNewEntry(workingDirectory.resolve("D/run"), ".*", invocation);
             case DRAFTED -> hasNewEntry(directory, "config\\.draft.*", invocation);
             case ACCEPTED -> hasNewEntry(workingDirectory.resolve("D"), "config\\.accepted-by-.*", invocation);
             case STORED -> hasNewEntry(workingDirectory.resolve("D"), "config\\.published", invocation);
@@ -191,6 +266,6 @@ class OverlappingCommandsIT extends SystemTestBase {
     }
 
     private WexProcess startRepeat(Invocation invocation) {
-        return startWex("admin " + invocation.arguments + " --dir " + invocation.directory);
+        return startWex("admin " + invocation.arguments + " --operator admin --dir " + invocation.directory);
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -12,6 +13,7 @@ import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import java.util.Collection;
@@ -83,6 +85,15 @@ final class ConfigBallot {
                         .thenComparing(AcceptedFiles::stored)
                         .thenComparingInt(reply -> Collections.frequency(replies, reply)))
                 .filter(latest -> isWonWith(reads.replies().keySet()));
+    }
+
+    /** Returns the newest files that the voters have stored, or nothing if one that may have newer ones fails. */
+    Optional<ConfigFiles> readStoredFiles() {
+        NodeReplies<ConfigFiles> result =
+                client.callNodes(List.copyOf(reads.replies().keySet()), ConfigOperations.READ, ConfigOrdinal.NONE);
+        return result.replies().values().stream()
+                .max(comparing(ConfigFiles::toOrdinal))
+                .filter(files -> result.failures().isEmpty());
     }
 
     /** Throws an {@link OperationException} unless this ballot conflicts with every other, whatever is cut off. */

@@ -18,9 +18,12 @@ import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.RemovedSessionsFile;
+import com.wakefield.wex.config.SymbolsFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -209,12 +212,31 @@ final class ConfigClient {
         if (nextDay != NO_NEXT_DAY) {
             ballot.requireAllPartitions();
         }
-        Optional<Publication> publication = ballot.tryPublish(
-                latest.stored() ? change.apply(latest.files(), ballot.getRevision()) : latest.files());
+        ConfigFiles files = latest.files();
+        if (latest.stored()) {
+            files = change.apply(files, ballot.getRevision());
+        } else if (!isAnotherDay) {
+            files = resolveProposal(files, ballot);
+        }
+        Optional<Publication> publication = ballot.tryPublish(files);
         publication
                 .filter(result -> getReplicas().stream().anyMatch(result.nodes().replies()::containsKey))
                 .ifPresent(result -> installFiles(result.files()));
         return publication.filter(result -> latest.stored() || isAnotherDay);
+    }
+
+    /**
+     * Returns {@code proposal}, the files of an interrupted change, unless the matchers can adopt only those in force.
+     * The market may have opened while the replicas that had accepted a delisting did not answer.
+     */
+    private ConfigFiles resolveProposal(ConfigFiles proposal, ConfigBallot ballot) {
+        ConfigFiles storedFiles = ballot.readStoredFiles().orElse(proposal);
+        boolean isRefused = parseDay(storedFiles).equals(parseDay(proposal))
+                && !Collections.disjoint(
+                        proposal.listDifferences(storedFiles), List.of(SymbolsFile.NAME, RemovedSessionsFile.NAME))
+                && MatcherStatuses.readAvailable(client)
+                        .refuseChange(store.parseFiles(storedFiles), store.parseFiles(proposal));
+        return isRefused ? storedFiles : proposal;
     }
 
     /** Without a published copy, only the replicas know what the directory's outdated files once were. */

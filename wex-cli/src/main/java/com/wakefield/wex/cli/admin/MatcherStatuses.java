@@ -8,6 +8,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.RemovedSessionsFile;
 import com.wakefield.wex.config.RenamedSymbolsFile;
@@ -120,6 +121,27 @@ final class MatcherStatuses {
                 .findFirst();
     }
 
+    /** Returns the halts that unfinished renames pass to new symbols of the partitions that have answered. */
+    List<MarketCommand> listInheritedHalts(ClusterConfig config) {
+        List<String> symbols =
+                ReferenceData.listInheritedHalts(config, statuses.replies().values());
+        return config.listings().stream()
+                .filter(listing -> symbols.contains(listing.symbol()) && includesPartition(listing.partition()))
+                .map(listing -> new MarketCommand(MarketCommand.Action.HALT, listing.symbol()))
+                .toList();
+    }
+
+    /**
+     * Returns whether the partitions that have answered can keep {@code oldConfig}, but not adopt {@code newConfig}.
+     */
+    boolean refuseChange(ClusterConfig oldConfig, ClusterConfig newConfig) {
+        boolean removesAccountWhileOpen = !newConfig.removedSessions().equals(oldConfig.removedSessions())
+                && statuses.replies().values().stream()
+                        .anyMatch(status -> status.marketStatus() != MarketStatus.CLOSED);
+        return describeRefusals(oldConfig).isEmpty()
+                && (removesAccountWhileOpen || describeRefusals(newConfig).isPresent());
+    }
+
     Optional<JournaledSymbol> findSymbol(String symbol) {
         long encodedSymbol = Symbols.encode(symbol);
         return statuses.replies().entrySet().stream()
@@ -195,14 +217,17 @@ final class MatcherStatuses {
         };
     }
 
+    private Optional<String> describeRefusals(ClusterConfig config) {
+        return joinDescriptions(
+                config,
+                (difference, status) -> !difference.isApplicable(status.marketStatus()),
+                Difference::describeRefusal);
+    }
+
     private void requireApplicable(ClusterConfig config) {
-        joinDescriptions(
-                        config,
-                        (difference, status) -> !difference.isApplicable(status.marketStatus()),
-                        Difference::describeRefusal)
-                .ifPresent(refusals -> {
-                    throw new IllegalArgumentException("the matchers cannot adopt these files:" + refusals);
-                });
+        describeRefusals(config).ifPresent(refusals -> {
+            throw new IllegalArgumentException("the matchers cannot adopt these files:" + refusals);
+        });
     }
 
     private Optional<String> joinDescriptions(

@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.maintenance.TopologyCommand;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
@@ -19,6 +20,8 @@ import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.protocol.ReservedCommandIds;
+import com.wakefield.wex.server.MaintenanceOperations;
+import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -83,9 +86,14 @@ final class NextDayCommand extends TopologyCommand {
     protected void runCommand(AdminClient client) throws IOException, InterruptedException {
 
         ClusterConfig config = client.getConfig();
-        List<NodeConfig> readyNodes = findReadyNodes(client, config.nodes());
+        Map<NodeConfig, NodeState> states = client.callNodes(config.nodes(), MaintenanceOperations.STATE, new Empty())
+                .replies();
+        List<NodeConfig> readyNodes = states.entrySet().stream()
+                .filter(state -> state.getValue().ready())
+                .map(Map.Entry::getKey)
+                .toList();
         if (tradingDay != config.tradingDay()) {
-            publishDay(client);
+            publishDay(client, List.copyOf(states.keySet()));
         } else {
             client.finishInterruptedChange();
         }
@@ -107,11 +115,11 @@ final class NextDayCommand extends TopologyCommand {
         return lastTradedDay;
     }
 
-    private void publishDay(AdminClient client) throws IOException {
+    private void publishDay(AdminClient client, List<NodeConfig> runningNodes) throws IOException {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
         client.requireNoLocalEdits();
-        NodeChecks.requireUsableDay(client);
+        NodeChecks.requireUsableDay(client, runningNodes);
         MatcherStatuses.readAll(client).requireNoResolvableDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
         requireValidDate(client, primaries.waitForClosedStatuses());

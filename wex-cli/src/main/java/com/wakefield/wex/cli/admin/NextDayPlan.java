@@ -9,9 +9,9 @@ import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.RenamedSymbolsFile;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.partition.ReferenceData;
 import com.wakefield.wex.protocol.Symbols;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -86,17 +86,8 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
             status.listHaltedSymbols().forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
-        for (RenamedSymbolsFile.Rename rename : config.renamedSymbols()) {
-            if (rename.halted() && !isListedInJournal(rename.newSymbol())) {
-                commands.add(new MarketCommand(Action.HALT, rename.newSymbol()));
-            }
-        }
+        ReferenceData.listInheritedHalts(config, statuses)
+                .forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
         return List.copyOf(commands);
-    }
-
-    private boolean isListedInJournal(String symbol) {
-        return statuses.stream()
-                .flatMap(status -> status.symbols().stream())
-                .anyMatch(status -> status.symbol() == Symbols.encode(symbol) && !status.delisted());
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.admin.NodeCheck;
-import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.NodeConfig;
@@ -35,7 +34,7 @@ final class NodeChecks {
                         NodeCheck.QUERY,
                         edited)
                 .replies();
-        requireUsableTls(checks);
+        requireUsablePorts(checks);
         for (NodeConfig oldNode : oldNodes) {
             NodeConfig newNode = newNodes.getOrDefault(oldNode.name(), oldNode);
             NodeCheck check = checks.getOrDefault(oldNode, checks.get(newNode));
@@ -59,21 +58,18 @@ final class NodeChecks {
         }
     }
 
-    /** Throws an IllegalArgumentException unless the running nodes can begin a new day. */
-    static void requireUsableDay(AdminClient client) {
-        ClusterConfig config = client.getConfig();
-        if (!config.tls().services().isEmpty()) {
-            requireUsableTls(client.callNodes(
-                            config.nodes(), NodeCheck.QUERY, client.getVersion().files())
-                    .replies());
-        }
+    /** Throws an IllegalArgumentException unless {@code runningNodes} can begin a new day. */
+    static void requireUsableDay(AdminClient client, List<NodeConfig> runningNodes) {
+        requireUsablePorts(client.callNodes(
+                        runningNodes, NodeCheck.QUERY, client.getVersion().files())
+                .replies());
     }
 
-    private static void requireUsableTls(Map<NodeConfig, NodeCheck> checks) {
+    private static void requireUsablePorts(Map<NodeConfig, NodeCheck> checks) {
         checks.forEach((node, check) -> {
-            if (!check.tlsErrors().isEmpty()) {
+            if (!check.listenErrors().isEmpty()) {
                 throw new IllegalArgumentException(node.name() + " would exit at its next start or trading day: "
-                        + check.tlsErrors().get(0));
+                        + check.listenErrors().get(0));
             }
         });
     }

@@ -46,11 +46,15 @@ final class Primaries {
 
     /** Journals the reference data of {@code publication} with {@code commands}, and requires both to be complete. */
     void journalChange(String text, Publication publication, List<MarketCommand> commands) {
-        // The files that a host first starts on are not validated, and a primary sees only its own books.
-        Optional<String> movedSymbol = client.getConfig().getPartitionCount() == 1
-                ? Optional.empty()
-                : MatcherStatuses.readAvailable(client).findMovedSymbol(client.getConfig());
-        executeCommands(text, movedSymbol.isEmpty() ? publication.files().revision() : 0, commands);
+        Optional<String> movedSymbol = Optional.empty();
+        List<MarketCommand> allCommands = new ArrayList<>(commands);
+        if (client.getConfig().getPartitionCount() > 1) {
+            // The files that a host first starts on are not validated, and a primary sees only its own books.
+            MatcherStatuses matchers = MatcherStatuses.readAvailable(client);
+            movedSymbol = matchers.findMovedSymbol(client.getConfig());
+            allCommands.addAll(matchers.listInheritedHalts(client.getConfig()));
+        }
+        executeCommands(text, movedSymbol.isEmpty() ? publication.files().revision() : 0, allCommands);
         publication.requireComplete();
         if (movedSymbol.isPresent()) {
             throw new IllegalStateException(

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,10 +47,12 @@ public final class LocalCluster {
      * @throws IllegalStateException at the timeout, or if a node exits
      */
     public void startNodes(Duration timeout, Consumer<String> progress) throws InterruptedException {
-        startNodes(directory.getNodes(), timeout, progress);
+        startNodes(directory.getNodes(), timeout, progress, node -> false);
     }
 
-    void startNodes(List<NodeConfig> nodes, Duration timeout, Consumer<String> progress) throws InterruptedException {
+    void startNodes(
+            List<NodeConfig> nodes, Duration timeout, Consumer<String> progress, Predicate<NodeConfig> hasStarted)
+            throws InterruptedException {
         // Starting is part of every poll: a node killed a moment ago looks alive until the kernel has removed it.
         pollStatuses(nodes, timeout, progress, statuses -> {
             int startedCount = startMissingNodes(statuses);
@@ -57,7 +60,8 @@ public final class LocalCluster {
                 progress.accept(
                         "starting " + startedCount + " of " + statuses.size() + " nodes in " + directory.path());
             }
-            return statuses.stream().allMatch(NodeStatus::ready);
+            return statuses.stream()
+                    .allMatch(status -> status.ready() || (status.role() != null && hasStarted.test(status.node())));
         });
     }
 
@@ -117,9 +121,14 @@ public final class LocalCluster {
 
     /** Throws an IllegalStateException with the cause if a node has exited without {@link #killNodes}. */
     public synchronized void requireNoExit() {
-        for (NodeProcess child : children.values()) {
+        for (Map.Entry<NodeConfig, NodeProcess> entry : List.copyOf(children.entrySet())) {
+            NodeProcess child = entry.getValue();
             if (!child.getProcess().isAlive() && !child.needsRestart()) {
-                throw new NodeFailureException(child.describeExit());
+                if (PidFile.findOwner(directory.getPidFile(entry.getKey())).isEmpty()) {
+                    throw new NodeFailureException(child.describeExit());
+                }
+                // Another command has started the same node first.
+                children.remove(entry.getKey());
             }
         }
     }

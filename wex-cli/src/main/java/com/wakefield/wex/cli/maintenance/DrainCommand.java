@@ -34,20 +34,20 @@ public final class DrainCommand extends AdminSubcommand {
         for (NodeConfig node : selected) {
             List<NodeConfig> remainingPeers = new ArrayList<>(NodeGroup.findPeers(config, node));
             remainingPeers.removeAll(selected);
-            if (control.findNodes(remainingPeers, NodeState::ready).isEmpty()) {
+            if (control.findNodes(remainingPeers, control::isServing).isEmpty()) {
                 throw new IllegalStateException(describeRefusal(node));
             }
         }
         for (NodeConfig node : selected) {
             Function<Map<NodeConfig, NodeState>, Optional<String>> findObstacle = peerStates ->
-                    peerStates.values().stream().anyMatch(state -> state.ready() && !state.drainRequested())
+                    peerStates.entrySet().stream().anyMatch(peer -> control.isServing(peer.getKey(), peer.getValue()))
                             ? Optional.empty()
                             : Optional.of(describeRefusal(node));
             control.takeOutOfService(List.of(node), MaintenanceOperations.DRAIN, findObstacle);
             markAsEffective();
             control.waitUntil(
                     List.of(node),
-                    state -> state.drained() && state.role() != Role.PRIMARY,
+                    (unused, state) -> state.drained() && state.role() != Role.PRIMARY,
                     client.getTimeout(),
                     "still draining");
             printProgress(node.name() + " is drained");

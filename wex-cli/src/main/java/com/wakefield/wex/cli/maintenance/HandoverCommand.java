@@ -37,7 +37,7 @@ public final class HandoverCommand extends AdminSubcommand {
             markAsEffective();
             control.waitUntil(
                     List.of(primary),
-                    state -> state.role() != Role.PRIMARY,
+                    (node, state) -> state.role() != Role.PRIMARY,
                     client.getTimeout(),
                     "still the primary, because no backup has caught up");
             printProgress(primary.name() + " has handed over");

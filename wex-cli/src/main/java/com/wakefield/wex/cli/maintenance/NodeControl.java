@@ -5,11 +5,14 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.NodeReplies;
+import com.wakefield.wex.cli.cluster.DetachedNodes;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.Announcement;
 import com.wakefield.wex.server.MaintenanceOperations.Decision;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
+import com.wakefield.wex.transport.Node.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -45,10 +49,32 @@ final class NodeControl {
 
     /** Returns those of {@code nodes} that answer and meet {@code condition}. */
     List<NodeConfig> findNodes(List<NodeConfig> nodes, Predicate<NodeState> condition) {
+        return findNodes(nodes, (node, state) -> condition.test(state));
+    }
+
+    List<NodeConfig> findNodes(List<NodeConfig> nodes, BiPredicate<NodeConfig, NodeState> condition) {
         return client.callNodes(nodes, MaintenanceOperations.STATE, new Empty()).replies().entrySet().stream()
-                .filter(reply -> condition.test(reply.getValue()))
+                .filter(reply -> condition.test(reply.getKey(), reply.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns whether a node is ready, or lacks only partitions that no node of its kind can serve. */
+    boolean isServing(NodeConfig node, NodeState state) {
+        return !state.drainRequested()
+                && (state.ready()
+                        || (!state.missingPartitions().isEmpty()
+                                && !hasSource(node.kind(), state.missingPartitions())));
+    }
+
+    /** Returns whether a node is drained but has recovered, so that as a replica it votes and counts as a copy. */
+    static boolean isDrainedCopy(NodeState state) {
+        return state.drainRequested() && state.role() != Role.RECOVERING;
+    }
+
+    /** Returns whether a node is serving, or another command has drained it since its start. */
+    boolean hasStarted(NodeConfig node, NodeState state) {
+        return isDrainedCopy(state) || isServing(node, state);
     }
 
     /**
@@ -104,7 +130,8 @@ final class NodeControl {
     }
 
     /** Waits until each of {@code nodes} has met {@code condition}. {@code failure} describes one that has not. */
-    void waitUntil(List<NodeConfig> nodes, Predicate<NodeState> condition, Duration timeout, String failure)
+    void waitUntil(
+            List<NodeConfig> nodes, BiPredicate<NodeConfig, NodeState> condition, Duration timeout, String failure)
             throws InterruptedException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         List<NodeConfig> remaining = new ArrayList<>(nodes);
@@ -116,5 +143,24 @@ final class NodeControl {
             Thread.sleep(POLL_INTERVAL_MS);
             remaining.removeAll(findNodes(remaining, condition));
         }
+    }
+
+    /** Starts those of {@code nodes} that are not running, and waits until each is ready or meets {@code condition}. */
+    void startNodes(DetachedNodes nodes, BiPredicate<NodeConfig, NodeState> condition, Duration timeout)
+            throws InterruptedException {
+        nodes.startNodes(timeout, node -> !findNodes(List.of(node), condition).isEmpty());
+    }
+
+    /** Returns whether any of {@code partitions} has a ready node from which a node of {@code kind} gets it. */
+    private boolean hasSource(NodeKind kind, List<Integer> partitions) {
+        NodeKind sourceKind = kind == NodeKind.RELAY ? NodeKind.PUBLISHER : NodeKind.REPLICA;
+        List<NodeConfig> sources = client.getConfig().getNodes(sourceKind).stream()
+                .filter(source -> partitions.contains(source.partition()))
+                .toList();
+        Predicate<Map<NodeConfig, NodeState>> includesSource =
+                states -> states.values().stream().anyMatch(state -> state.ready() && state.role() != Role.BACKUP);
+        return includesSource.test(
+                client.callNodesUntil(sources, MaintenanceOperations.STATE, new Empty(), includesSource)
+                        .replies());
     }
 }

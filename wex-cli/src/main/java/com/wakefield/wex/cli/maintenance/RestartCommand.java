@@ -7,10 +7,12 @@ import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.cluster.DetachedNodes;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.LockFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.transport.Node.Role;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,15 +44,24 @@ public final class RestartCommand extends AdminSubcommand {
     private boolean parallel;
 
     @Override
-    protected void runCommand(AdminClient client) throws InterruptedException {
+    protected void runCommand(AdminClient client) throws IOException, InterruptedException {
         ClusterConfig config = client.getConfig();
         NodeControl control = new NodeControl(client);
         List<NodeConfig> selected = selection.selectOrAll(client.getDirectory().clusterFile());
-        for (List<NodeConfig> step : planSteps(config, control.callAll(selected, MaintenanceOperations.STATE))) {
-            List<NodeConfig> remaining = new ArrayList<>(step);
-            while (!remaining.isEmpty()) {
-                remaining.removeAll(restartNodes(client, control, remaining));
+        DetachedNodes localNodes = new DetachedNodes(client.getDirectory(), selected);
+        List<LockFile> locks = localNodes.lockNodes(startTimeout.getTimeout());
+        try {
+            DetachedNodes unfinished = localNodes.findUnfinishedRestarts();
+            control.startNodes(unfinished, (node, state) -> !state.leaving(), startTimeout.getTimeout());
+            for (List<NodeConfig> step : planSteps(config, control.callAll(selected, MaintenanceOperations.STATE))) {
+                List<NodeConfig> remaining = new ArrayList<>(step);
+                while (!remaining.isEmpty()) {
+                    remaining.removeAll(restartNodes(client, control, remaining));
+                }
             }
+        } finally {
+            localNodes.markAsRestarting(false);
+            locks.forEach(LockFile::close);
         }
         printProgress("restarted " + selected.size() + " nodes");
         recordCommand(client);
@@ -90,7 +101,7 @@ public final class RestartCommand extends AdminSubcommand {
                     .toList();
             boolean areCopies = unreadyPeers.stream()
                     .map(peerStates::get)
-                    .allMatch(state -> state != null && state.drainRequested() && state.role() != Role.RECOVERING);
+                    .allMatch(state -> state != null && NodeControl.isDrainedCopy(state));
             boolean isLastReadyNode = own.getValue().ready() && unreadyPeers.equals(peers);
             if (own.getKey().kind().isReplicated() && (!areCopies || isLastReadyNode)) {
                 return Optional.of(NodeConfig.formatNames(unreadyPeers) + ": not ready, so a restart of "
@@ -102,12 +113,14 @@ public final class RestartCommand extends AdminSubcommand {
 
     /** Returns those of {@code candidates} that have restarted. */
     private List<NodeConfig> restartNodes(AdminClient client, NodeControl control, List<NodeConfig> candidates)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         Map<NodeConfig, NodeState> oldStates = control.callAll(candidates, MaintenanceOperations.STATE);
         Set<Long> oldInstanceIds =
                 oldStates.values().stream().map(NodeState::instanceId).collect(toSet());
         List<NodeConfig> detachedCandidates = control.findNodes(candidates, NodeState::detached);
-        new DetachedNodes(client.getDirectory(), detachedCandidates).requireRunningHere();
+        DetachedNodes unsupervised = new DetachedNodes(client.getDirectory(), detachedCandidates);
+        unsupervised.requireRunningHere();
+        unsupervised.markAsRestarting(true);
         List<NodeConfig> nodes = control.takeOutOfService(
                 candidates,
                 MaintenanceOperations.RESTART,
@@ -118,10 +131,10 @@ public final class RestartCommand extends AdminSubcommand {
                 client.getDirectory(),
                 nodes.stream().filter(detachedCandidates::contains).toList());
         detachedNodes.stopNodes();
-        detachedNodes.startNodes(startTimeout.getTimeout());
+        control.startNodes(detachedNodes, control::hasStarted, startTimeout.getTimeout());
         control.waitUntil(
                 nodes,
-                state -> state.ready() && !oldInstanceIds.contains(state.instanceId()),
+                (node, state) -> !oldInstanceIds.contains(state.instanceId()) && control.hasStarted(node, state),
                 startTimeout.getTimeout(),
                 "not ready again; see the node's log, and check that its supervisor restarts it after exit status "
                         + MaintenanceOperations.RESTART_EXIT_STATUS);

@@ -31,10 +31,14 @@ public abstract class TopologyCommand extends AdminSubcommand {
         return new NodeControl(client).findNodes(nodes, MaintenanceOperations.NodeState::ready);
     }
 
-    /** Waits until {@code nodes} are ready, on whichever host they run. */
+    /** Waits until {@code nodes} are ready or drained, on whichever host they run. */
     protected final void waitUntilReady(AdminClient client, List<NodeConfig> nodes) throws InterruptedException {
         new NodeControl(client)
-                .waitUntil(nodes, MaintenanceOperations.NodeState::ready, startTimeout.getTimeout(), "not ready");
+                .waitUntil(
+                        nodes,
+                        (node, state) -> state.ready() || NodeControl.isDrainedCopy(state),
+                        startTimeout.getTimeout(),
+                        "not ready");
     }
 
     protected final void startNodes(AdminClient client, List<String> names) throws InterruptedException {
@@ -42,7 +46,8 @@ public abstract class TopologyCommand extends AdminSubcommand {
         List<NodeConfig> nodes =
                 names.stream().map(directory.clusterFile()::getNode).toList();
         if (nodes.stream().allMatch(NodeConfig::isOnLoopback)) {
-            new DetachedNodes(directory, nodes).startNodes(startTimeout.getTimeout());
+            NodeControl control = new NodeControl(client);
+            control.startNodes(new DetachedNodes(directory, nodes), control::hasStarted, startTimeout.getTimeout());
             printProgress("started " + NodeConfig.formatNames(nodes));
         } else {
             nodes.stream()
