@@ -111,7 +111,9 @@ final class HistoryDigester implements HistoryListener {
             if (request == null) {
                 hasher.addUnknownRequest();
             } else {
-                hasher.addRequest(fixSession == null ? request.hash : request.termsHash, false);
+                hasher.addRequest(
+                        fixSession == null ? request.hash : request.termsHash,
+                        fixSession != null && !stream.tryAdvanceRequestId(request.requestId));
             }
         }
         hasher.addReport(report);

@@ -182,8 +182,10 @@ final class JournalDigester {
         }
         if (StreamHasher.needsRequest(report)) {
             frame.decode(orderInput);
-            boolean reordered =
-                    orderInput.loginNumber() == session.loginNumber && report.requestId() <= session.requestId;
+            // A negative ID is a FIX gateway's digest of a ClOrdID. The history shows the order of those requests.
+            boolean reordered = report.requestId() > 0
+                    && orderInput.loginNumber() == session.loginNumber
+                    && report.requestId() <= session.requestId;
             session.loginNumber = orderInput.loginNumber();
             session.requestId = report.requestId();
             session.hasher.addRequest(Hashes.hashRequest(orderInput.request()), reordered);

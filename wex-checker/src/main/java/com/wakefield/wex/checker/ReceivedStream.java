@@ -23,6 +23,7 @@ final class ReceivedStream {
 
     private Login latestLogin;
     private long lastEffectiveOrderId;
+    private long lastRequestId;
 
     ReceivedStream(StreamId id, int receivingSession, Login login, Findings findings) {
         this.id = id;
@@ -39,6 +40,13 @@ final class ReceivedStream {
     /** Returns whether {@code answer} may be for another client, which held the session before or between logins. */
     boolean predatesLatestLogin(ReportDecoder answer) {
         return latestLogin.followsRequestOf(answer);
+    }
+
+    /** Records the ID of the request that the next report answers, and returns false if it has decreased. */
+    boolean tryAdvanceRequestId(long requestId) {
+        boolean isInOrder = requestId >= lastRequestId;
+        lastRequestId = requestId;
+        return isInOrder;
     }
 
     /** Checks the position of {@code report}. Returns the hasher to add it to, or null if it is a repeat. */

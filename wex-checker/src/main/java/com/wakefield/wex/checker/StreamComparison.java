@@ -65,6 +65,8 @@ record StreamComparison(Outcome outcome, long startSequence, long lastSequence) 
         if (received.requestHash() != expected.requestHash()) {
             return Outcome.DIFFERENT_REQUESTS;
         }
-        return expected.reorderedRequestCount() > 0 ? Outcome.REORDERED_REQUESTS : Outcome.EQUAL;
+        return expected.reorderedRequestCount() + received.reorderedRequestCount() > 0
+                ? Outcome.REORDERED_REQUESTS
+                : Outcome.EQUAL;
     }
 }

@@ -128,6 +128,27 @@ class FixPromisesTest {
     }
 
     @Test
+    void shouldAcceptRequestIdsThatAreDigests() {
+        forwardWithDigest(run.sendOrder(FIX_SESSION, 1, 100), -1);
+        forwardWithDigest(run.sendOrder(FIX_SESSION, 2, 100), -2);
+
+        assertClean(run.checkWithJournals());
+    }
+
+    @Test
+    void shouldCatchReorderedRequestsWhoseIdsAreDigests() {
+        forwardWithDigest(run.sendOrder(FIX_SESSION, 1, 100), -3);
+        Request cancel = run.sendCancel(FIX_SESSION, 1);
+        forwardWithDigest(run.sendOrder(FIX_SESSION, 2, 100), -2);
+        forwardWithDigest(cancel, -1);
+
+        CheckResult result = run.checkWithJournals();
+
+        assertViolates(result, Promise.REQUEST_INTEGRITY);
+        assertThat(result.toString()).contains("not in the order sent");
+    }
+
+    @Test
     void shouldCatchAChangedTimeInForce() {
         Request order = run.sendOrder(FIX_SESSION, 1, 100);
         order.getEncoder().timeInForce(TimeInForce.IOC);
@@ -205,6 +226,14 @@ class FixPromisesTest {
             encoder.orderId(sent.orderId() + idOffset);
         }
         return run.journalRequest(forwarded);
+    }
+
+    private void forwardWithDigest(Request request, long digest) {
+        long requestId = request.getDecoder().requestId();
+        request.getEncoder().requestId(digest);
+        Report answer = run.journalRequest(request).get(0);
+        answer.getEncoder().requestId(requestId);
+        deliverEvent(answer);
     }
 
     private void deliverEvent(Report event) {

@@ -252,8 +252,8 @@ class FailoverTest {
 
         member.expectMessage("35=A|34=1");
         member.expectMessage("150=0|37=1000|17=3-0-1");
-        member.send("35=F|11=B|41=A");
-        member.expectMessage("35=9|5002=102");
+        member.send("35=H|11=A|55=ACME|54=1");
+        member.expectMessage("150=I|39=0|37=1000");
         member.send("35=q|11=C|530=7");
         member.expectMessage("150=4|37=1000");
         member.expectMessage("35=r|533=1");

@@ -10,7 +10,6 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.stream.IntStream;
@@ -89,7 +88,9 @@ class ForgottenOrderTest {
 
         member.sendOrder("11=A|97=Y|60=" + member.formatNow());
 
-        member.expectMessage("150=8|11=A|5002=107");
+        member.expectMessage("150=I|11=A|39=0");
+        member.sendOrder("11=unknown|97=Y|60=" + member.formatNow());
+        member.expectMessage("150=8|11=unknown|5002=107");
         member.enterOrder("11=B");
         member.sendOrder("11=B|97=Y");
         member.expectMessage("150=I|39=0");
@@ -108,13 +109,12 @@ class ForgottenOrderTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 13, message = "150=\"8\"")
     void shouldNotExecuteAnUnmarkedRepeatAfterTheShardHasLostItsJournal() {
         enterOrderAndLoseJournal();
 
         member.sendOrder("11=A");
 
-        member.expectMessage("150=8");
+        member.expectMessage("150=8|11=A|5002=101|39=0");
     }
 
     private void enterOrderAndLoseJournal() {

@@ -36,7 +36,8 @@ public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> c
      *
      * @param requestHash the sum over the requests that those reports answer
      * @param unknownRequestCount answers whose request is not in the history, and so not in the request hash
-     * @param reorderedRequestCount answers whose request ID did not increase within its login, in a journal
+     * @param reorderedRequestCount answers whose request ID did not increase within its login, in a journal, or
+     *     decreased, in the history of a FIX session
      */
     public record Checkpoint(
             long reportSequence,

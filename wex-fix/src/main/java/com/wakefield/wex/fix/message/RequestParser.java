@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixAliasInputEncoder;
+import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -21,9 +22,11 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a member's application message, which the {@link MessageValidator} has accepted, into a journal input. A value
@@ -43,6 +46,7 @@ public final class RequestParser {
 
     private final FixRequestInputEncoder input = new FixRequestInputEncoder();
     private final UnsafeBuffer frame = Frame.allocate(input);
+    private final FixRequestInputDecoder parsed = new Frame().wrap(frame, 0).decode(new FixRequestInputDecoder());
     private final RequestEncoder request = input.request();
     private final byte[] identifier = new byte[FixRequestInputEncoder.clOrdIdLength()];
     private final StringBuilder symbolText = new StringBuilder();
@@ -76,10 +80,11 @@ public final class RequestParser {
      * Returns a FixRequestInput frame, which is valid until the next call.
      *
      * @param refusedTag the result of the validation
-     * @param busy whether to refuse the request as busy if it is valid
+     * @param admission maps the symbol of an order or replace to the reason to refuse it if it is valid, or to null
      * @param logonTimeMs the SendingTime of the session's Logon
      */
-    public DirectBuffer parse(Fields fields, int session, int refusedTag, boolean busy, long logonTimeMs) {
+    public DirectBuffer parse(
+            Fields fields, int session, int refusedTag, LongFunction<@Nullable FixReason> admission, long logonTimeMs) {
         char msgType = fields.getMsgType();
         frame.setMemory(Frame.HEADER_LENGTH, FixRequestInputEncoder.BLOCK_LENGTH, (byte) 0);
         input.msgType((byte) msgType)
@@ -90,9 +95,7 @@ public final class RequestParser {
             return frame;
         }
         boolean possResend = fields.isSet(FIX44Tags.PossResend);
-        input.putClOrdId(readIdentifier(fields, FIX44Tags.ClOrdID), 0)
-                .possResend(Booleans.encode(possResend))
-                .refusalReason(busy ? FixReason.BUSY.getCode() : 0);
+        input.putClOrdId(readIdentifier(fields, FIX44Tags.ClOrdID), 0).possResend(Booleans.encode(possResend));
         if (refusedTag != MessageValidator.NO_REFUSED_TAG) {
             refuseAsUnsupported(refusedTag);
         }
@@ -113,8 +116,14 @@ public final class RequestParser {
         }
         if (!isOrder(msgType)) {
             input.memberTimeMs(fields.getEpochMilli(FIX44Tags.SendingTime));
-        } else if (possResend) {
+            return frame;
+        }
+        if (possResend) {
             input.memberTimeMs(readCreationTimeMs(fields, logonTimeMs));
+        }
+        FixReason refusal = admission.apply(parsed.request().symbol());
+        if (refusal != null && parsed.refusalReason() == 0) {
+            input.refusalReason(refusal.getCode());
         }
         return frame;
     }

@@ -18,24 +18,27 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The reference data that a FIX gateway looks up. */
 public final class FixDirectory {
+    static final int NO_PARTITION = -1;
+
     private final ClusterConfig config;
     private final int shard;
     private final Map<String, Account> accountsByUsername = new LinkedHashMap<>();
     private final Map<String, MemberRules> rulesByMember;
     private final List<NodeConfig> gateways;
-    private final LongHashSet symbols = new LongHashSet();
+    private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(NO_PARTITION);
 
     public FixDirectory(ClusterConfig config, int shard) {
         this.config = config;
         this.shard = shard;
         this.rulesByMember = config.getMemberRules();
         this.gateways = config.getNodes(NodeKind.GATEWAY);
-        config.listings().forEach(listing -> symbols.add(Symbols.encode(listing.symbol())));
+        config.listings()
+                .forEach(listing -> partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition()));
         for (Account account : config.accounts()) {
             if (account.protocol().isFix()) {
                 accountsByUsername.put(account.credentials().username(), account);
@@ -52,7 +55,12 @@ public final class FixDirectory {
     }
 
     boolean isListed(long symbol) {
-        return symbols.contains(symbol);
+        return partitionsBySymbol.containsKey(symbol);
+    }
+
+    /** Returns the partition of {@code symbol}, or {@link #NO_PARTITION}. */
+    int findPartition(long symbol) {
+        return (int) partitionsBySymbol.get(symbol);
     }
 
     Collection<Account> getAccounts() {

@@ -130,7 +130,7 @@ final class MessageSender {
         if (reader == null || transport.isClosed()) {
             return;
         }
-        if (loop.getNowNs() >= logonDeadlineNs || session.getLink().isLoggedIn()) {
+        if (loop.getNowNs() >= logonDeadlineNs || session.getLink().isReady()) {
             logonDeadlineNs = 0;
             appendMessages(reader);
             transport.flush();

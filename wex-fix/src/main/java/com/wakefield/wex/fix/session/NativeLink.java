@@ -76,6 +76,10 @@ final class NativeLink implements ConnectionHandler {
     private final ReportDecoder report = new ReportDecoder();
     private final long[] replayEndsByPartition;
     private final BitSet replayingPartitions = new BitSet();
+
+    // These two cover all logins of this link.
+    private final BitSet openedPartitions = new BitSet();
+    private final BitSet replayedPartitions = new BitSet();
     private @Nullable Connection connection;
     private @Nullable LinkProber prober;
     private long batchStartNs;
@@ -105,6 +109,23 @@ final class NativeLink implements ConnectionHandler {
 
     boolean isLoggedIn() {
         return loggedIn;
+    }
+
+    /** Returns whether it is logged in, and knows the earlier requests of each partition that has responded. */
+    boolean isReady() {
+        return loggedIn && (hasReplayedDay() || replayedPartitions.equals(openedPartitions));
+    }
+
+    /**
+     * Returns whether the journal has the ClOrdIDs of all earlier requests for {@code symbol}. Until its partition has
+     * been replayed once, a new day looks the same as a lost journal.
+     */
+    boolean knowsEarlierRequests(long symbol) {
+        if (hasReplayedDay()) {
+            return true;
+        }
+        int partition = server.getDirectory().findPartition(symbol);
+        return partition == FixDirectory.NO_PARTITION ? isReady() : replayedPartitions.get(partition);
     }
 
     /** Ends any current login and requests the number for the next one. */
@@ -189,6 +210,7 @@ final class NativeLink implements ConnectionHandler {
             case ReportDecoder.TEMPLATE_ID -> onReport(frame);
             case StreamOpenedDecoder.TEMPLATE_ID -> {
                 StreamOpenedDecoder stream = frame.decode(new StreamOpenedDecoder());
+                openedPartitions.set(stream.partition(), account.protocol().isTrading());
                 replayEndsByPartition[stream.partition()] = stream.lastReportSequence();
                 advanceReplay(stream.partition(), stream.nextReportSequence() - 1);
             }
@@ -232,6 +254,11 @@ final class NativeLink implements ConnectionHandler {
         }
     }
 
+    private boolean hasReplayedDay() {
+        SessionState state = server.getReplica().getStateMachine().findSession(account.session());
+        return state != null && state.hasReplayedDay();
+    }
+
     private boolean awaitsCancelAnswer() {
         return hasCapacity() && server.getState(account).isPending(lastCancelRequestId);
     }
@@ -266,17 +293,17 @@ final class NativeLink implements ConnectionHandler {
     private void advanceReplay(int partition, long reportSequence) {
         if (replayingPartitions.get(partition) && reportSequence >= replayEndsByPartition[partition]) {
             replayingPartitions.clear(partition);
+            replayedPartitions.set(partition);
             answerLostOrders(IntStream.of(partition));
         }
     }
 
-    private void answerLostOrders(IntStream replayedPartitions) {
+    private void answerLostOrders(IntStream partitions) {
         if (loggedIn && replayingPartitions.isEmpty()) {
             server.getInputs().appendCaughtUp(account.session(), firstRequestId);
             lostOrders.clear();
         } else if (loggedIn) {
-            replayedPartitions.forEach(
-                    partition -> lostOrders.onPartitionReplayed(requireNonNull(connection), partition));
+            partitions.forEach(partition -> lostOrders.onPartitionReplayed(requireNonNull(connection), partition));
         }
     }
 

@@ -8,6 +8,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.message.Fields;
+import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.message.SessionMessages;
@@ -15,6 +16,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -272,11 +274,27 @@ final class SessionProtocol {
         if (server.getLimits().exceedsMemoryShare(account.session())) {
             session.restrictToCancels();
         }
-        boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
-        server.getCounters().localBusyCount += busy ? 1 : 0;
-        DirectBuffer input = server.getRequestParser().parse(fields, account.session(), refusedTag, busy, logonTimeMs);
+        DirectBuffer input = server.getRequestParser()
+                .parse(
+                        fields,
+                        account.session(),
+                        refusedTag,
+                        symbol -> findRefusal(fields, msgSeqNum, symbol),
+                        logonTimeMs);
         server.getInputs().appendInput(input);
         server.getAdmission().onRequestAppended(arrivalNs);
+    }
+
+    private @Nullable FixReason findRefusal(Fields order, long msgSeqNum, long symbol) {
+        // Busy would say that no earlier copy has taken effect.
+        if (!session.getLink().knowsEarlierRequests(symbol)) {
+            return FixReason.UNVERIFIABLE_RESEND;
+        }
+        if (refusesOrder(order, msgSeqNum)) {
+            server.getCounters().localBusyCount++;
+            return FixReason.BUSY;
+        }
+        return null;
     }
 
     private boolean refusesOrder(Fields fields, long msgSeqNum) {

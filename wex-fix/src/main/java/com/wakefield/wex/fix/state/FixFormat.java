@@ -15,8 +15,8 @@ public enum FixFormat {
 
     /**
      * Copies an event when the drop copy's own login reports it, repeats every unconfirmed report after a reset,
-     * numbers rejects from the time, cancels one side, finds an order by its OrderID or a refused ClOrdID, and keeps
-     * the final state of old orders.
+     * numbers rejects from the time, cancels one side, finds an order by its OrderID or a refused ClOrdID, keeps the
+     * final state of old orders, and forwards the digests of ClOrdIDs.
      */
     V4(4);
 

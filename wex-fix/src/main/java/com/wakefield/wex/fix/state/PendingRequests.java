@@ -5,17 +5,23 @@ import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.BitUtil;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The native requests of one session that have no answer yet. Each is a copy of its FixRequestInput, with the native
  * IDs filled in. A returned request is valid until the next call, and is the one that the other methods act on.
+ *
+ * <p>Each request takes the session's next sequence number, which is its native order ID unless it is a cancel. Its
+ * native request ID is the digest of its ClOrdID, or else that number too.
  *
  * <p>A request also holds the duplicates of its ClOrdID that have arrived meanwhile, so that they are answered after
  * it.
@@ -30,7 +36,8 @@ final class PendingRequests {
     private static final int NEXT_DUPLICATE_OFFSET = CL_ORD_ID_KEY_OFFSET + Long.BYTES;
     private static final int MASS_CANCEL_OFFSET = NEXT_DUPLICATE_OFFSET + Long.BYTES;
     private static final int TARGET_KEY_OFFSET = MASS_CANCEL_OFFSET + Long.BYTES;
-    private static final int RECORD_LENGTH = TARGET_KEY_OFFSET + Long.BYTES;
+    private static final int SEQUENCE_OFFSET = TARGET_KEY_OFFSET + Long.BYTES;
+    private static final int RECORD_LENGTH = SEQUENCE_OFFSET + Long.BYTES;
 
     // A mass cancel has a second record: its first login number, then a bit for each partition that has answered.
     private static final int ANSWER_BITS_OFFSET = Long.BYTES;
@@ -69,10 +76,12 @@ final class PendingRequests {
         return nextRequestId;
     }
 
-    /** Adds {@code input} under the next request ID, which is also its order ID unless it is a cancel. */
-    RequestDecoder add(FixRequestInputDecoder input, long clOrdIdKey, long firstOrderId, long symbol) {
-        long requestId = nextRequestId++;
+    /** Adds {@code input}. Its request ID is {@code digest}, unless that is 0 or belongs to a pending request. */
+    RequestDecoder add(FixRequestInputDecoder input, long digest, long clOrdIdKey, long firstOrderId, long symbol) {
+        long sequence = nextRequestId++;
+        long requestId = digest == 0 || addressesByRequestId.contains(digest) ? sequence : digest;
         long address = copyInput(input);
+        arena.putLong(address + SEQUENCE_OFFSET, sequence);
         addressesByRequestId.put(requestId, address);
         if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
             arena.putLong(address + CL_ORD_ID_KEY_OFFSET, clOrdIdKey);
@@ -81,7 +90,7 @@ final class PendingRequests {
         encoder.wrap(arena.getBuffer(address), Arena.getOffset(address))
                 .request()
                 .requestId(requestId)
-                .orderId(input.request().action() == Action.CANCEL ? 0 : requestId)
+                .orderId(input.request().action() == Action.CANCEL ? 0 : sequence)
                 .firstOrderId(firstOrderId)
                 .symbol(symbol);
         return select(address).request();
@@ -105,10 +114,33 @@ final class PendingRequests {
         return address == Arena.NULL ? null : select(address);
     }
 
+    /** Returns the request that {@code report} answers. An earlier request can have had the same digest. */
+    @Nullable
+    FixRequestInputDecoder findAnswered(ReportDecoder report) {
+        FixRequestInputDecoder pending = find(report.requestId());
+        if (pending == null || !UsedClOrdIds.isDigest(report.requestId()) || report.reportSequence() == 0) {
+            return pending;
+        }
+        RequestDecoder request = pending.request();
+        boolean isSameRequest = request.action() == Action.CANCEL
+                ? request.firstOrderId() == report.firstOrderId()
+                : request.orderId() == report.orderId();
+        return isSameRequest ? pending : null;
+    }
+
     /** Passes the requests to {@code action}, oldest first. It may remove the one that it gets. */
     void forEach(Consumer<FixRequestInputDecoder> action) {
-        for (long requestId : addressesByRequestId.listSortedKeys()) {
-            action.accept(select(addressesByRequestId.get(requestId)));
+        long[] requestIds = addressesByRequestId.listSortedKeys();
+        long[] sequences = new long[requestIds.length];
+        Long2LongHashMap addressesBySequence = new Long2LongHashMap(Arena.NULL);
+        for (int index = 0; index < requestIds.length; index++) {
+            long address = addressesByRequestId.get(requestIds[index]);
+            sequences[index] = arena.getLong(address + SEQUENCE_OFFSET);
+            addressesBySequence.put(sequences[index], address);
+        }
+        Arrays.sort(sequences);
+        for (long sequence : sequences) {
+            action.accept(select(addressesBySequence.get(sequence)));
         }
     }
 

@@ -45,7 +45,7 @@ final class ReportProcessor {
             return;
         }
         // The second answer to a resent cancel finds no pending request, and neither does any report to a drop copy.
-        FixRequestInputDecoder pending = session.pendingRequests.find(report.requestId());
+        FixRequestInputDecoder pending = session.pendingRequests.findAnswered(report);
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
             case NOTICE -> {
@@ -62,7 +62,21 @@ final class ReportProcessor {
                 }
             }
         }
+        if (pending == null && !session.hasReplayedDay && !session.getIdentity().isDropCopy()) {
+            recoverClOrdId(session, report);
+        }
         requests.getSideCancels().answerFinishedRequests(session);
+    }
+
+    /** {@code report} may answer a request from before a loss of the journal. */
+    private static void recoverClOrdId(SessionState session, ReportDecoder report) {
+        if (UsedClOrdIds.isDigest(report.requestId())) {
+            session.usedClOrdIds.addRecovered(report.requestId());
+            Order order = session.getOwnOrders().findByFirstOrderId(report.firstOrderId());
+            if (order != null) {
+                session.getOwnOrders().addAlias(order, report.requestId());
+            }
+        }
     }
 
     /** Sends {@code dropCopy} the messages that {@code report} has caused in {@code source}, apart from refusals. */
@@ -93,7 +107,7 @@ final class ReportProcessor {
      */
     void onCaughtUp(SessionState session, long firstRequestId) {
         session.pendingRequests.forEach(pending -> {
-            if (pending.request().requestId() < firstRequestId
+            if (pending.request().orderId() < firstRequestId
                     && !Requests.isCancel(pending.request().action())) {
                 refuse(session, pending, FixReason.BUSY.getCode(), 0);
             }

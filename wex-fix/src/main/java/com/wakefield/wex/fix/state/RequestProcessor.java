@@ -65,9 +65,9 @@ final class RequestProcessor {
         }
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
-        // Busy would say that no earlier copy has taken effect.
-        if (Booleans.decode(input.possResend())
-                && (session.hasLostHistory || (reason == FixReason.BUSY.getCode() && session.mayHaveUnknownOrders()))
+        // The replay lacks the ClOrdIDs that were forwarded under an earlier format, or not at all.
+        if (session.hasLostHistory
+                && (!session.hasReplayedDay || Booleans.decode(input.possResend()))
                 && !Requests.isCancel(action)
                 && !isBeforeV4()) {
             reason = FixReason.UNVERIFIABLE_RESEND.getCode();
@@ -103,14 +103,14 @@ final class RequestProcessor {
 
     /** Cancels all orders of {@code session} with a mass cancel that has no ClOrdID and gets no report. */
     void cancelAllOrders(SessionState session) {
-        forwardOwnCancel(session, Action.MASS_CANCEL, 0, Symbols.ALL);
+        forwardOwnCancel(session, Action.MASS_CANCEL, "", 0, Symbols.ALL);
     }
 
-    /** Forwards a cancel or mass cancel that has neither a MsgType nor a ClOrdID. */
-    void forwardOwnCancel(SessionState session, Action action, long firstOrderId, long symbol) {
+    /** Forwards a cancel or mass cancel that has no MsgType. {@code clOrdId} only determines its digest. */
+    void forwardOwnCancel(SessionState session, Action action, String clOrdId, long firstOrderId, long symbol) {
         FixRequestInputEncoder encoder = new FixRequestInputEncoder();
         Frame input = new Frame().wrap(Frame.allocate(encoder), 0);
-        encoder.request().action(action);
+        encoder.clOrdId(clOrdId).request().action(action);
         forward(session, input.decode(new FixRequestInputDecoder()), ClOrdIdSet.NO_KEY, firstOrderId, symbol);
     }
 
@@ -262,9 +262,8 @@ final class RequestProcessor {
 
     private void answerDuplicate(SessionState session, FixRequestInputDecoder input) {
         boolean isNewOrder = input.request().action() == Action.ENTER;
-        Order order = isNewOrder
-                ? selectClOrdId(session, input).findOrder(session.getOwnOrders())
-                : findTarget(session, input);
+        Order order =
+                isNewOrder ? findOrder(session, input.buffer(), ClOrdIds.getOffset(input)) : findTarget(session, input);
         if (order == null && input.request().action() != Action.MASS_CANCEL && !isBeforeV4()) {
             order = restoreOldOrder(session, input);
         }
@@ -328,7 +327,8 @@ final class RequestProcessor {
 
     private void forward(SessionState session, FixRequestInputDecoder input, long key, long firstOrderId, long symbol) {
         PendingRequests pending = session.pendingRequests;
-        RequestDecoder request = pending.add(input, isV2() ? ClOrdIdSet.NO_KEY : key, firstOrderId, symbol);
+        long digest = isBeforeV4() ? 0 : UsedClOrdIds.computeDigest(input.buffer(), ClOrdIds.getOffset(input));
+        RequestDecoder request = pending.add(input, digest, isV2() ? ClOrdIdSet.NO_KEY : key, firstOrderId, symbol);
         if (request.action() == Action.MASS_CANCEL && !isV2()) {
             pending.setFirstLoginNumber(session.loginNumber);
         }
@@ -341,15 +341,28 @@ final class RequestProcessor {
 
     private @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
         Order order = findOrder(session, input.buffer(), ClOrdIds.getTargetOffset(input));
-        return order == null ? session.getOwnOrders().findByOrderId(input.targetOrderId()) : order;
+        return order != null
+                ? order
+                : setClOrdIdIfUnknown(
+                        session.getOwnOrders().findByOrderId(input.targetOrderId()),
+                        input.buffer(),
+                        ClOrdIds.getTargetOffset(input));
     }
 
     private @Nullable Order findOrder(SessionState session, DirectBuffer buffer, int offset) {
         UsedClOrdIds clOrdId = session.usedClOrdIds.select(buffer, offset, state.getFormat());
         Order order = clOrdId.findOrder(session.getOwnOrders());
         return order != null || clOrdId.isUsed()
-                ? order
+                ? setClOrdIdIfUnknown(order, buffer, offset)
                 : session.getOwnOrders().findByFirstOrderId(session.refusedClOrdIds.findFirstOrderId(buffer, offset));
+    }
+
+    /** An order from before a loss of the journal takes the first ClOrdID by which a request names it. */
+    private static @Nullable Order setClOrdIdIfUnknown(@Nullable Order order, DirectBuffer buffer, int offset) {
+        if (order != null && order.read().clOrdId(0) == 0) {
+            ClOrdIds.setClOrdId(order.update(), buffer, offset);
+        }
+        return order;
     }
 
     private boolean isBeforeV4() {

@@ -99,6 +99,11 @@ public final class SessionState {
         return gracePeriodStartNs;
     }
 
+    public boolean hasReplayedDay() {
+        return hasReplayedDay;
+    }
+
+    /** Returns the sequence number of the next native request; see {@link PendingRequests}. */
     public long getNextRequestId() {
         return pendingRequests.getNextRequestId();
     }

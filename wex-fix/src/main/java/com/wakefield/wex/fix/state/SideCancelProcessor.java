@@ -42,10 +42,11 @@ final class SideCancelProcessor {
         if (input.refusalReason() != 0 && firstOrderIds.length == 0) {
             return false;
         }
-        session.pendingRequests.add(input, clOrdIdKey, 0, symbol);
+        session.pendingRequests.add(input, 0, clOrdIdKey, 0, symbol);
         session.sideCancels.addRequest(requestId);
+        String clOrdId = input.clOrdId();
         for (long firstOrderId : firstOrderIds) {
-            cancelOrder(session, requestId, firstOrderId);
+            cancelOrder(session, requestId, clOrdId, firstOrderId);
         }
         answerFinishedRequests(session);
         return true;
@@ -59,7 +60,7 @@ final class SideCancelProcessor {
             if (SideIndex.coversSide(input.side(), side)
                     && (input.request().symbol() == Symbols.ALL
                             || input.request().symbol() == symbol)) {
-                cancelOrder(session, requestId, firstOrderId);
+                cancelOrder(session, requestId, input.clOrdId(), firstOrderId);
                 return;
             }
         }
@@ -84,10 +85,10 @@ final class SideCancelProcessor {
         return order != null && order.isOpen() && !session.sideCancels.hasOrder(firstOrderId);
     }
 
-    private void cancelOrder(SessionState session, long requestId, long firstOrderId) {
+    private void cancelOrder(SessionState session, long requestId, String clOrdId, long firstOrderId) {
         Order order = requireNonNull(session.getOwnOrders().findByFirstOrderId(firstOrderId));
         session.sideCancels.addOrder(requestId, firstOrderId);
         requests.forwardOwnCancel(
-                session, Action.CANCEL, firstOrderId, order.read().symbol());
+                session, Action.CANCEL, clOrdId, firstOrderId, order.read().symbol());
     }
 }

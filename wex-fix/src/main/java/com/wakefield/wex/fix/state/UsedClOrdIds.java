@@ -9,17 +9,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ClOrdIDs that a session has used today. Those from before an upgrade from {@link FixFormat#V2} are known only by
- * their fingerprints. The other methods act on the ID of the last {@link #select}.
+ * their fingerprints, and those from before a loss of the journal only by their <i>digests</i>: the native request IDs
+ * that the partitions' reports echo. The other methods act on the ID of the last {@link #select}.
  */
 final class UsedClOrdIds {
     private final ClOrdIdSet ids;
     private final FingerprintSet fingerprints;
+    private final FingerprintSet recoveredDigests;
     private FixFormat format = FixFormat.CURRENT;
     private long fingerprint;
+    private long digest;
 
     UsedClOrdIds(Arena arena, long hashSeed) {
         ids = new ClOrdIdSet(arena, hashSeed);
         fingerprints = new FingerprintSet(arena, hashSeed);
+        recoveredDigests = new FingerprintSet(arena, hashSeed);
+    }
+
+    /** Returns the digest of the ClOrdID at {@code offset}, or 0 if that is empty. */
+    static long computeDigest(DirectBuffer buffer, int offset) {
+        return buffer.getByte(offset) == 0 ? 0 : FingerprintSet.computeFingerprint(buffer, offset) | Long.MIN_VALUE;
+    }
+
+    static boolean isDigest(long requestId) {
+        return requestId < 0;
+    }
+
+    /** Marks the ClOrdID with {@code recoveredDigest} as used. */
+    void addRecovered(long recoveredDigest) {
+        if (!recoveredDigests.contains(recoveredDigest)) {
+            recoveredDigests.add(recoveredDigest);
+        }
     }
 
     int size() {
@@ -33,11 +53,12 @@ final class UsedClOrdIds {
         if (hasFingerprints()) {
             fingerprint = FingerprintSet.computeFingerprint(buffer, offset);
         }
+        digest = recoveredDigests.size() > 0 ? computeDigest(buffer, offset) : 0;
         return this;
     }
 
     boolean isUsed() {
-        return ids.containsSelected() || (hasFingerprints() && fingerprints.contains(fingerprint));
+        return ids.containsSelected() || isRecovered() || (hasFingerprints() && fingerprints.contains(fingerprint));
     }
 
     void markUsed() {
@@ -60,24 +81,30 @@ final class UsedClOrdIds {
 
     @Nullable
     Order findOrder(OrderTable orders) {
-        Order order = orders.findByAlias(ids.findKey());
+        Order order = orders.findByAlias(isRecovered() ? digest : ids.findKey());
         return order == null && hasFingerprints() ? orders.findByAlias(fingerprint) : order;
     }
 
     /** Sets the state of {@code order} to that of the old order that was entered with the ID, if there was one. */
     void copyFinalState(OrderTable orders, FixOrderEncoder order) {
-        orders.getFinalStates()
-                .copyTo(ids.containsSelected() || !hasFingerprints() ? ids.findKey() : fingerprint, order);
+        long key = ids.containsSelected() || !hasFingerprints() ? ids.findKey() : fingerprint;
+        orders.getFinalStates().copyTo(isRecovered() ? digest : key, order);
     }
 
     void writeTo(DataOutput output) throws IOException {
         fingerprints.writeTo(output);
         ids.writeTo(output);
+        recoveredDigests.writeTo(output);
     }
 
     void readFrom(DataInput input) throws IOException {
         fingerprints.readFrom(input);
         ids.readFrom(input);
+        recoveredDigests.readFrom(input);
+    }
+
+    private boolean isRecovered() {
+        return digest != 0 && recoveredDigests.contains(digest);
     }
 
     private boolean hasFingerprints() {

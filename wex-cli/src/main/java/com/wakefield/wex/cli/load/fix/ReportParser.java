@@ -59,6 +59,9 @@ final class ReportParser {
         if (reason == FixReason.NOT_OPEN || reason == FixReason.UNKNOWN_ORDER) {
             return ReportType.NOT_OPEN;
         }
+        if (reason == FixReason.UNVERIFIABLE_RESEND) {
+            return ReportType.UNAVAILABLE;
+        }
         return switch (execType) {
             case ExecTypeValues.New -> ReportType.ACCEPTED;
             case ExecTypeValues.Replaced -> ReportType.REPLACED;

@@ -1,0 +1,137 @@
+package com.wakefield.wex.fix;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard that has lost its journals learns the used ClOrdIDs from the partitions' reports. */
+class RestartedShardTest {
+    private final TestExchange exchange = new TestExchange();
+    private final TestInitiator member = exchange.logOn("fix-1");
+
+    @AfterEach
+    void closeExchange() {
+        exchange.close();
+    }
+
+    @Test
+    void shouldRefuseARepeatOfEachKindOfRequest() {
+        String replace = "35=G|11=replace|41=A|55=ACME|54=1|38=200|40=2|44=10";
+        List<String> massCancels = List.of("35=q|11=all|530=7", "35=q|11=bids|530=7|54=1");
+        for (String massCancel : massCancels) {
+            member.enterOrder("11=" + member.nextSeqNum);
+            member.send(massCancel);
+            member.expectMessage("150=4");
+            member.expectMessage("35=r|533=1");
+        }
+        member.enterOrder("11=A");
+        member.send(replace);
+        member.expectMessage("150=5");
+        member.enterOrder("11=B");
+        member.send("35=F|11=cancel|41=B");
+        member.expectMessage("150=4");
+        restartShardAndReadEvents(8);
+
+        member.sendOrder("11=A|55=ZETA");
+        member.expectMessage("150=8|11=A|5002=101|39=0|38=200");
+        member.send(replace);
+        member.expectMessage("35=9|11=replace|41=A|5002=101");
+        member.send("35=F|11=cancel|41=A");
+        member.expectMessage("35=9|11=cancel|5002=101");
+        for (String massCancel : massCancels) {
+            member.send(massCancel);
+            member.expectMessage("35=r|5002=101");
+        }
+        member.send("35=H|11=A|55=ACME|54=1");
+        member.expectMessage("150=I|11=A|39=0");
+        member.send("35=F|11=new cancel|41=replace");
+        member.expectMessage("150=4|11=new cancel|41=A");
+    }
+
+    @Test
+    void shouldKeepTheClOrdIdsAndFinalStatesOfALongReplayThroughSnapshots() {
+        int orderCount = 4_200;
+        for (int index = 0; index < orderCount; index++) {
+            member.enterOrder("59=3|11=" + index);
+            member.expectMessage("150=4");
+        }
+        exchange.restartFixShardWithEmptyDisks();
+        member.logOnWithReset();
+
+        member.sendOrder("11=" + (orderCount - 1));
+        IntStream.range(0, 2 * orderCount).forEach(index -> member.expectMessage(index % 2 == 0 ? "150=0" : "150=4"));
+        member.expectMessage("150=8|5002=101|39=4");
+
+        exchange.getConfig().getFixGateways(0).forEach(exchange::killAndRestart);
+        exchange.waitUntilReady();
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A");
+        member.sendOrder("11=0");
+        member.expectMessage("150=8|11=0|5002=101|39=4");
+        member.enterOrder("11=" + orderCount);
+    }
+
+    @Test
+    void shouldLearnTheClOrdIdsThatADropCopyReadsFirst() {
+        member.enterOrder("11=A");
+        exchange.restartFixShardWithEmptyDisks();
+        exchange.logOn("fix-drop-copy-1").expectMessage("150=0");
+        member.logOnWithReset();
+        member.expectMessage("150=0");
+
+        member.sendOrder("11=A");
+
+        member.expectMessage("150=8|5002=101");
+    }
+
+    @Test
+    void shouldRefuseOrdersButNotCancelsUntilEveryPartitionIsReplayed() {
+        member.enterOrder("11=A");
+        member.enterOrder("11=Z|55=ZETA");
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+        restartShardAndReadEvents(1);
+
+        member.sendOrder("11=Z");
+        member.expectMessage("150=8|11=Z|5002=107");
+        member.send("35=F|11=cancel A|41=A");
+        member.expectMessage("150=4|55=ACME");
+
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+        member.expectMessage("150=0|55=ZETA");
+        member.send("35=F|11=cancel Z|41=Z");
+        member.expectMessage("150=4|55=ZETA");
+    }
+
+    /** Each failed connection takes a login number, so no partition refuses the first login as stale. */
+    @Test
+    void shouldNotAnswerBusyForAPartitionThatHasNeverBeenReplayed() {
+        member.enterOrder("11=Z|55=ZETA");
+        exchange.restartFixShardWithEmptyDisks();
+        List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+        exchange.getProcesses(gateways).forEach(SimulatedProcess::crash);
+        getReplicaProcesses(1).forEach(SimulatedProcess::crash);
+        member.logOnWithReset();
+        gateways.forEach(exchange::startNode);
+        exchange.runForMs(5_000);
+        member.enterOrder("11=A");
+
+        member.sendOrder("11=Z|55=ZETA");
+
+        member.expectMessage("150=8|11=Z|5002=107");
+    }
+
+    private List<SimulatedProcess> getReplicaProcesses(int partition) {
+        return exchange.getProcesses(exchange.getConfig().getReplicas(partition));
+    }
+
+    private void restartShardAndReadEvents(int eventCount) {
+        exchange.restartFixShardWithEmptyDisks();
+        member.logOnWithReset();
+        IntStream.range(0, eventCount).forEach(index -> member.expectMessage("35=8"));
+    }
+}
