@@ -98,6 +98,12 @@
 
   <sbe:message name="PackedOrdersInput" id="45" description="The payload is OrderInputs; see PackedOrders.java."/>
 
+  <sbe:message name="MarkInput" id="46" sinceVersion="3" description="Uses up the order IDs that a gateway has refused.">
+    <field name="highestOrderId" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+    <field name="loginNumber" id="3" type="int32" description="No effect unless it is the current login."/>
+  </sbe:message>
+
   <sbe:message name="ReferencePriceInput" id="47" description="No effect if the symbol is not listed.">
     <field name="symbol" id="1" type="int64"/>
     <field name="referencePrice" id="2" type="int32" description="Applies instead of the last price until a trade."/>

@@ -130,6 +130,7 @@ final class MemberLogin {
             } else {
                 partition.getLogins().retainInput(id);
             }
+            partition.getLogins().forwardInputs();
         }
         streams.close();
     }
@@ -137,7 +138,7 @@ final class MemberLogin {
     private void addPartition(PartitionClient partition) {
         int index = partition.getIndex();
         partition.getLogins().setConnected(id, isTrading);
-        routes[index] = new SessionRoute(loop, partition, output, id.session());
+        routes[index] = new SessionRoute(loop, partition, output, id);
         if (!isTrading) {
             for (int session : member.getReadableSessions()) {
                 streams.addStream(

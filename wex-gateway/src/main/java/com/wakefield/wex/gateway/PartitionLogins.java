@@ -63,9 +63,13 @@ final class PartitionLogins {
         connectedLogins.forEach(login -> sendPresence(login, true));
     }
 
-    /** A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. */
+    /**
+     * A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. It
+     * would fence their marks, so those go first.
+     */
     void forwardInputs() {
         if (partition.hasResponsivePrimary()) {
+            partition.getScheduler().forwardMarks();
             unsentInputs.forEach(this::forwardInput);
             unsentInputs.clear();
         }

@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.MarkInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -41,19 +42,26 @@ final class SessionRoute {
     private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
     private final UnsafeBuffer massCancelInput = Frame.allocate(massCancelEncoder);
+    private final MarkInputEncoder markEncoder = new MarkInputEncoder();
+    private final UnsafeBuffer markInput = Frame.allocate(markEncoder);
     private boolean confirmed;
     private long mark;
+
+    /** The highest order ID that has got BUSY or REJECTED here since the last MarkInput, or 0. */
+    private long unsentMark;
+
     private int clientFirstLoginNumber;
 
     private boolean waiting;
     private boolean full;
     private boolean closed;
 
-    SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, int session) {
+    SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, LoginId login) {
         this.loop = loop;
         this.partition = partition;
         this.output = output;
-        this.session = session;
+        this.session = login.session();
+        markEncoder.session(session).loginNumber(login.number());
     }
 
     boolean isConfirmed() {
@@ -101,16 +109,30 @@ final class SessionRoute {
     /**
      * Answers an enter or replace that is not forwarded. BUSY and REJECTED promise that no copy of the ID took effect.
      * That is known only for a new ID above the mark of this login, while no later login can have gone unnoticed; any
-     * other gets UNAVAILABLE.
+     * other gets UNAVAILABLE. A MarkInput then makes the refusal final for later logins too.
      */
     void refuseOrder(RequestDecoder request, boolean knownDuplicate, ReportType type, Reason reason) {
-        output.refuse(
-                request,
-                partition.getIndex(),
-                isUnusedId(request, knownDuplicate) && !partition.mayServeOnlyOtherGateways()
-                        ? type
-                        : ReportType.UNAVAILABLE,
-                reason);
+        boolean isFinal = isUnusedId(request, knownDuplicate) && !partition.mayServeOnlyOtherGateways();
+        if (isFinal) {
+            if (unsentMark == 0) {
+                partition.getScheduler().addRouteWithUnsentMark(this);
+            }
+            unsentMark = Math.max(unsentMark, request.orderId());
+        }
+        output.refuse(request, partition.getIndex(), isFinal ? type : ReportType.UNAVAILABLE, reason);
+    }
+
+    /** Returns false while the mark would overtake a pending input, which could then get DUPLICATE. */
+    boolean tryForwardMark() {
+        if (pendingInputs.size() > 0) {
+            return false;
+        }
+        if (unsentMark != 0) {
+            markEncoder.highestOrderId(unsentMark);
+            partition.forward(session, markInput, 0, 0, loop.getNowNs());
+            unsentMark = 0;
+        }
+        return true;
     }
 
     /** Removes the pending inputs that {@code filter} does not accept. The others keep their order. */
@@ -152,6 +174,11 @@ final class SessionRoute {
     /** Drops the pending inputs. They are unanswered, so the member resends them after its next login. */
     void close() {
         closed = true;
+        pendingInputs.expireOrders(Long.MAX_VALUE, (order, arrivalNs) -> {});
+        if (pendingInputs.size() > 0) {
+            // Behind the mark, a resent mass cancel or partial cancel would get DUPLICATE.
+            unsentMark = 0;
+        }
         pendingInputs.clear();
     }
 

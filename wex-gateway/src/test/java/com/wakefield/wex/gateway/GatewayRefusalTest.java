@@ -14,6 +14,7 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.ExpectedFailure;
@@ -71,14 +72,61 @@ class GatewayRefusalTest {
     }
 
     @Test
+    void shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed() {
+        sendOrderAndDelayItsBusy();
+
+        assertThat(sendOrderThroughOtherGateway(1)).containsExactly(DUPLICATE);
+    }
+
+    @Test
+    void shouldNotAcceptARateLimitedIdAfterItsGatewayHasCrashed() {
+        member.enterOrder(ACME);
+        long orderId = member.sendOrder(ACME);
+        exchange.waitUntil(() -> !member.getAnswers(orderId).isEmpty());
+        exchange.getProcess(exchange.getGateway(0)).crash();
+
+        assertThat(member.waitForAnswer(orderId).reason()).isEqualTo(Reason.RATE_LIMIT);
+        assertThat(sendOrderThroughOtherGateway(orderId)).containsExactly(ACCEPTED, DUPLICATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotAcceptAnIdThatWasRefusedInAnOutage(boolean closesConnection) {
+        exchange.pausePartition(0);
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
+        if (closesConnection) {
+            member.getConnection().close();
+        }
+        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+        exchange.resumePartition(0);
+        exchange.runForMs(2_000);
+
+        assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
+                .isEqualTo(DUPLICATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotUseUpTheIdOfAHeldMassCancelForALaterRefusal(boolean isResent) {
+        exchange.pausePartition(0);
+        member.sendMassCancel(ACME);
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
+        PlainMember sender = member;
+        if (isResent) {
+            member.getConnection().close();
+            sender = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+            sender.sendMassCancel(ACME);
+        }
+        exchange.resumePartition(0);
+
+        assertThat(sender.waitForAnswer(1).reportType()).isEqualTo(ReportType.MASS_CANCELED);
+    }
+
+    @Test
     @ExpectedFailure(bug = 62, message = "the answer on the older connection")
     void shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted() {
-        exchange.getSimulation()
-                .getNetwork()
-                .getLink(exchange.getGateway(0).host(), "member")
-                .setBlocked(true);
-        long orderId = member.sendOrder(ACME, EXPIRED_QUEUED_US);
-        exchange.runForMs(1);
+        exchange.cutLinks(exchange.getGateway(0), exchange.getReplicas(0));
+        long orderId = sendOrderAndDelayItsBusy();
 
         enterOrderThroughOtherGateway();
         exchange.getSimulation().getNetwork().heal();
@@ -105,10 +153,24 @@ class GatewayRefusalTest {
                 .isEqualTo(DUPLICATE);
     }
 
+    private long sendOrderAndDelayItsBusy() {
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getGateway(0).host(), "member")
+                .setBlocked(true);
+        long orderId = member.sendOrder(ACME, EXPIRED_QUEUED_US);
+        exchange.runForMs(1);
+        return orderId;
+    }
+
     private void enterOrderThroughOtherGateway() {
+        assertThat(sendOrderThroughOtherGateway(1)).containsExactly(ACCEPTED);
+    }
+
+    private List<ReportType> sendOrderThroughOtherGateway(long orderId) {
         TestMember standby = exchange.logIn(1, 1);
-        standby.enter(1, ACME, Side.BUY, 100);
+        standby.enter(orderId, ACME, Side.BUY, 100);
         exchange.waitForAnswers(standby);
-        assertThat(standby.getReportTypes()).containsExactly(ACCEPTED);
+        return standby.getReportTypes();
     }
 }

@@ -68,6 +68,10 @@ final class PlainMember {
         return orderId;
     }
 
+    void sendMassCancel(long symbol) {
+        connection.send(Frames.encodeRequest(Action.MASS_CANCEL, ++lastRequestId, 0, symbol));
+    }
+
     /** Returns the request ID. */
     long sendCancel(long firstOrderId, long symbol) {
         long requestId = ++lastRequestId;

@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -31,6 +32,7 @@ final class MarketControl {
     private final MarketState state;
     private final MassCanceler massCanceler;
     private final ReportWriter reports;
+    private final MarkInputDecoder markDecoder = new MarkInputDecoder();
     private @Nullable BookListener bookListener;
 
     MarketControl(MarketState state, MassCanceler massCanceler, ReportWriter reports) {
@@ -47,6 +49,7 @@ final class MarketControl {
         switch (input.getType()) {
             case ContinueInputDecoder.TEMPLATE_ID -> massCanceler.continueNextMassCancel();
             case LoginInputDecoder.TEMPLATE_ID -> onLogin(input.decode(new LoginInputDecoder()));
+            case MarkInputDecoder.TEMPLATE_ID -> onMark(input.decode(markDecoder));
             case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(input.decode(new StartDayInputDecoder()));
             case PartitionRulesInputDecoder.TEMPLATE_ID ->
                 onPartitionRules(input.decode(new PartitionRulesInputDecoder()));
@@ -201,6 +204,13 @@ final class MarketControl {
             massCanceler.cancelOpenOrders(sessions, Reason.KILL_SWITCH);
         }
         sessions.forEach(state::updateRestrictions);
+    }
+
+    private void onMark(MarkInputDecoder input) {
+        Session session = state.findSession(input.session());
+        if (session != null && session.isCurrentLogin(input.loginNumber())) {
+            session.raiseMark(input.highestOrderId());
+        }
     }
 
     private void onDisconnect(DisconnectInputDecoder input) {

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
@@ -31,6 +32,7 @@ final class InputReceiver {
     private final LoginFilter loginFilter;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
+    private final MarkInputDecoder markDecoder = new MarkInputDecoder();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
     private final Frame orderCopy = new Frame();
     private final UnsafeBuffer orderBuffer = Frame.allocate(orderEncoder);
@@ -86,6 +88,11 @@ final class InputReceiver {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
         append(replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, loop.getNowNs()) : input);
+    }
+
+    void onMarkInput(Frame input) {
+        checkInput(input, input.decode(markDecoder).session(), input.getPayloadLength(markDecoder));
+        append(input);
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.

@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -70,6 +71,7 @@ final class ReferenceMarket {
         addHandler(
                 new LoginInputDecoder(),
                 login -> addSession(login.session()).logIn(login.loginNumber(), reporter.rules.version()));
+        addHandler(new MarkInputDecoder(), this::raiseMark);
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
         addHandler(
                 new KillSwitchInputDecoder(),
@@ -163,6 +165,13 @@ final class ReferenceMarket {
     private void blockMember(long memberId, boolean blocked) {
         if (setMembership(blockedMemberIds, memberId, blocked)) {
             massCancels.startUnrequested(session -> session.belongsTo(memberId), Reason.KILL_SWITCH);
+        }
+    }
+
+    private void raiseMark(MarkInputDecoder mark) {
+        ReferenceSession session = reporter.getSession(mark.session());
+        if (session.loginNumber != 0 && session.loginNumber == mark.loginNumber()) {
+            session.highestOrderId = Math.max(session.highestOrderId, mark.highestOrderId());
         }
     }
 

@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
@@ -33,6 +34,13 @@ record ControlInputText(int session, long symbol, String text) {
                 String option =
                         gracePeriodMs == CancelOnDisconnect.OFF ? "" : " cancel_on_disconnect_ms=" + gracePeriodMs;
                 yield describeSessionInput("login", login.session(), " login_number=" + login.loginNumber() + option);
+            }
+            case MarkInputDecoder.TEMPLATE_ID -> {
+                MarkInputDecoder mark = input.decode(new MarkInputDecoder());
+                yield describeSessionInput(
+                        "mark",
+                        mark.session(),
+                        " login_number=" + mark.loginNumber() + " highest_order_id=" + mark.highestOrderId());
             }
             case DisconnectInputDecoder.TEMPLATE_ID -> {
                 DisconnectInputDecoder login = input.decode(new DisconnectInputDecoder());
