@@ -392,7 +392,7 @@ test=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOt
   'response.result() != FollowResult.TRUNCATE && prefixLimitPosition' 'prefixLimitPosition'
 test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
   define_mutation keep-members-on-an-isolated-gateway IsolationDetector \
-  'if (reachability == Reachability.CUT_OFF &&' 'if (false &&'
+  'if (nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS)' 'if (false)'
 test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
   define_mutation replay-before-the-login-status ReportSender \
   'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'

@@ -8,19 +8,19 @@ Status: open.
 
 **Cause.** One peer that reached no primary was taken as proof that the partition was down.
 
-**Attempts.** A gateway now asks all peers, and concludes that a partition is down only if all answer. That fixes the reported case: the
-cancel is answered after 0.9 s. Where a replica still answers, the primaries of other partitions say whether the silent gateway runs.
+**Fix.** A gateway asks all peers, and concludes that a partition is down only if all answer. That fixed the reported case, and left two others, which
+no rule at the gateway can tell apart: it receives the same messages when a gateway and two replicas are behind a split as when they have lost power. Members
+stayed in the first case, with cancels waiting, or were disconnected repeatedly in the second (bugs 69 and 242).
 
-One case remains. A split leaves gateway A with one replica of partition 0 and the primary of partition 1, and gateway B with the other two
-replicas of partition 0. A receives exactly the same messages as when B's side has lost power. In that case it must keep its members (bug
-69), and in this one it must move them, so no rule at the gateway is right in both. The same holds without that replica if the split refuses connections.
-Moving only the members with a waiting cancel was tried,
-and broke the released test of a partition that is down. Only a member can tell the two apart, by asking another gateway while it stays
-connected. The library does not do that yet.
+A member can tell them apart. So the gateway now sends it a `GatewayQuery`, which the client library and the FIX gateway pass on to the other gateways while they stay
+logged in. They move only to one that reaches more partitions, or the partition for which a request waits.
 
-**Test.** `GatewayIsolationTest.shouldMoveAMemberFromGatewaysThatReachOnlyEachOther` and
-`shouldMoveAMemberWhenAnotherPrimaryHearsFromTheSilentGateway` pass. `shouldMoveAMemberWhenEachSideOfASplitHasOnePartition` is an expected
-failure.
+**What remains.** A client that forwards no queries, such as a released library, can find out only by leaving. It is now disconnected in such a split once a request
+waits, so its cancel is answered, as with fbfc45e. It is therefore also disconnected, at intervals that grow to 24 s, if a gateway and a partition have gone silent
+together. If a split refuses connections, which is how exited processes look, it stays.
 
-**Cost.** If a gateway goes silent while all three replicas of a partition are down, the other gateways disconnect their members repeatedly, at
-intervals that grow to 24 s.
+**Test.** In `GatewayIsolationTest`, `shouldMoveAMemberWhenEachSideOfASplitHasOnePartition`, `shouldCrossASplitOnlyForARequestThatWaits`,
+`shouldKeepAMemberWithAWaitingCancelWhileReplicasAndTheOtherGatewayAreSilent` and `shouldDisconnectAMemberWithoutQueriesInASplitOnceItsCancelWaits` pass, as does
+the FIX `GatewayCutTest`. `shouldKeepAMemberWithoutQueriesWhileAPartitionAndTheOtherGatewayAreSilent` is an expected failure.
+
+**Cost.** Three messages in protocol 3. While a partition and a gateway are both unreachable, each member has a connection to every other gateway, with five queries a second.

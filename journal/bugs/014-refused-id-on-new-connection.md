@@ -6,14 +6,39 @@ Status: open.
 
 **Symptom.** An order got a gateway's `BUSY`. Its copy on the next connection was accepted. It took effect once.
 
-**Cause.** A gateway's refusal is in no journal.
+**Cause.** A gateway's refusal was in no journal.
 
-**Attempts.** No design keeps both a prompt `BUSY` and the refusal. While a partition is down or stalled, nothing can be saved, and the
-gateway may fail after it has answered. The partition and the next gateway are then in the same state as if the order had been lost on its
-way, in which case its copy must be accepted. Forwarding the refused ID later would narrow the window but not close it, and would add inputs
-in an overload, so it was not built. The client library never resends such an ID.
-One fix is left: answer `UNAVAILABLE` until a partition has saved the mark. It gives up `BUSY` in stalls and outages, and costs a round trip in an overload.
+**Partial fix.** The gateway now follows its refusals with a `MarkInput`, which raises the session's mark. With credit, that is written before the refusal.
+Otherwise it precedes the gateway's next login, also across an outage. That fixes the reported case. The mark never overtakes a held cancel, and a superseded login's
+mark has no effect: either would make a resent mass cancel a `DUPLICATE`.
 
-**Test.** `GatewayRefusalTest.shouldNotAcceptARefusedIdOnANewConnection` is an expected failure.
+The ID can still be accepted if the gateway fails before the mark is saved, if a login at another gateway is sequenced first, or if the login ends with a cancel held.
+The client library never resends such an ID, and the FIX gateway resends no order.
 
-**Cost.** None.
+**Proof that the rest excludes a prompt `BUSY`.** Let both backups lag, as in the brief's surge, so that nothing can be saved for 100 ms. Take two runs:
+
+1. The member sends order n. The brief demands a busy reply after 5 ms. The gateway and the primary then fail.
+2. The member sends nothing, and the same two nodes fail.
+
+The backups have received the same bytes in both. In each run the member logs in at another gateway and sends order n, with the same bytes: a released
+client does not mark a copy. In run 2 that is the next ID above the mark, and must be accepted. So it is accepted in run 1.
+
+**Attempts.** Holding each refusal until the partition has acknowledged its mark was built as a prototype, with two policies for a stage that is overdue or
+stalled. Each ran three times, alternating with the version that was kept: 500,000 messages/s from 50 sessions for 10 s, with one partition, one gateway and the generator on four cores.
+
+| Policy | Refused requests | Gateway's refusals that are `UNAVAILABLE` | Added to each `BUSY`: p50 | p99 |
+|---|---|---|---|---|
+| `BUSY` at once, then the mark (kept) | 55, 63, 60% | not counted | 0 | 0 |
+| Wait for the mark | 61, 60, 63% | 0 | 14, 14, 14 ms | 85, 65, 47 ms |
+| `UNAVAILABLE` while overdue | 62, 63, 62% | 72, 73, 71% | 7, 7, 7 ms | 17, 19, 18 ms |
+
+An overloaded partition is one that cannot save in time. So the first policy makes the reply wait far past 5 ms, and the second replaces most busy replies
+with one that the released example program does not retry. Both break a promise of the brief in every overload, to protect only a client that resends a refused ID against the protocol.
+
+Two other designs were not built. A login could raise the mark past a range that the previous one had reserved, but a client with its own counter would
+then get `DUPLICATE` for new orders. A login could name the highest ID sent, but a client that knows it can already resend with `queuedUs` 65,534.
+
+**Test.** In `GatewayRefusalTest`, `shouldNotAcceptAnIdThatWasRefusedInAnOutage`, `shouldNotAcceptARateLimitedIdAfterItsGatewayHasCrashed` and
+`shouldNotUseUpTheIdOfAHeldMassCancelForALaterRefusal` pass. `shouldNotAcceptARefusedIdOnANewConnection` is an expected failure.
+
+**Cost.** A new journal input of 20 bytes, at most one per refusal.

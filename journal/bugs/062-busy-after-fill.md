@@ -8,15 +8,14 @@ Status: open.
 
 **Cause.** An ID above the mark at the login proves nothing once a later login exists, and a gateway without a primary cannot hear of one.
 
-**Attempts.** A gateway that has had no contact with the primary for 330 ms, and does not know the partition to be down, now answers
-`UNAVAILABLE`. That fixes the reported case, and bugs 215 and 240.
+**Partial fix.** A gateway that has had no contact with the primary for 330 ms, and does not know the partition to be down, answers
+`UNAVAILABLE`. That fixes the reported case, and bugs 215 and 240. A `BUSY` that is only delayed on the member's connection is now true too,
+because the gateway raises the mark and the copy gets `DUPLICATE` ([bug 14](014-refused-id-on-new-connection.md)).
 
-The rest has no fix that keeps a prompt `BUSY`. A `BUSY` that is true when written can be delayed on its connection for any time, while the member
-resends elsewhere. The copy could be refused only if the refusal had been saved first, which is impossible in the stalls and outages for
-which `BUSY` exists (bug 14). The client library is not affected, because it closes a connection before it opens the next.
-The fix that is left for bug 14, at the price of `BUSY` in stalls and outages, would end this bug too.
+What remains is a later login that is sequenced before that mark: in the first 330 ms of a cut, or while the first gateway has no credit. Bug 14 has the
+proof that this excludes a prompt `BUSY`, and the measured attempts. The client library is not affected, because it closes a connection before it logs in on the next.
 
-**Test.** `GatewayRefusalTest.shouldAnswerUnavailableWhileCutOffFromALaterLogin` passes.
-`shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted` is an expected failure.
+**Test.** In `GatewayRefusalTest`, `shouldAnswerUnavailableWhileCutOffFromALaterLogin` and `shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed` pass.
+`shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted` now also cuts the gateway off, and is an expected failure.
 
 **Cost.** Some refusals in an outage are `UNAVAILABLE` instead of `BUSY`.

@@ -133,4 +133,13 @@
     <field name="queuedUs" id="19" type="uint16"/>
     <field name="partition" id="20" type="uint16"/>
   </sbe:message>
+
+  <sbe:message name="EnableGatewayQueries" id="17" sinceVersion="3"
+    description="From a member that passes each GatewayQuery on to its other gateways."/>
+
+  <!-- The payload has one bit per partition, least significant first. -->
+  <sbe:message name="GatewayQuery" id="18" sinceVersion="3"
+    description="From a gateway, through a member, to another: whether that one reaches all of these partitions."/>
+
+  <sbe:message name="GatewayOffer" id="19" sinceVersion="3" description="Answers a GatewayQuery, if the answer is yes."/>
 </sbe:messageSchema>

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Refusal;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
@@ -50,6 +51,7 @@ final class SessionConnection implements ConnectionHandler {
     private final Timer staleOrderTimer;
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private final Connector connector;
+    private final GatewayFinder gatewayFinder;
     private final long clientId;
     private ReplayStart replayStart;
     private int loginNumber;
@@ -85,6 +87,10 @@ final class SessionConnection implements ConnectionHandler {
             }
         }
         this.connector = new Connector(loop, options.gateways(), CONNECTION_OPTIONS, options.credentials(), this);
+        this.gatewayFinder = new GatewayFinder(
+                loop,
+                options.credentials(),
+                gateway -> connector.moveTo(gateway, "it cannot reach a partition that " + gateway + " reaches"));
     }
 
     boolean isLoggedIn() {
@@ -137,6 +143,7 @@ final class SessionConnection implements ConnectionHandler {
         failedAttemptCount = 0;
         caughtUp = false;
         replayProgress.reset();
+        gatewayFinder.enableQueries(connection, connector.getEndpoint(), options.gateways());
         positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
         connection
                 .append(new LoginEncoder())
@@ -155,6 +162,7 @@ final class SessionConnection implements ConnectionHandler {
             case LoginAcceptedDecoder.TEMPLATE_ID ->
                 onLoginAccepted(connection, frame.decode(new LoginAcceptedDecoder()));
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
+            case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             default -> throw frame.createUnexpectedTypeException();
         }
         if (!caughtUp && loggedIn && replayProgress.isComplete()) {
@@ -166,6 +174,7 @@ final class SessionConnection implements ConnectionHandler {
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
         loggedIn = false;
+        gatewayFinder.stopQueries();
         if (closed) {
             return;
         }

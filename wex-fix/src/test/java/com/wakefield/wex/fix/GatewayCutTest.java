@@ -9,7 +9,9 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,29 @@ class GatewayCutTest {
             member.enterOrder("55=ZETA|11=" + count);
             exchange.runForMs(count % 10 == 0 ? 150 : 0);
         }
+
+        assertThat(exchange.getFixState("fix-1").getLoginNumber()).isEqualTo(1);
+    }
+
+    @Test
+    void shouldCancelWhenASplitLeavesEachGatewayWithOnePartition() {
+        List<NodeConfig> otherSide = new ArrayList<>(listReplicas(0, Node.Role.BACKUP));
+        gateways.stream().filter(other -> !other.equals(gateway)).forEach(otherSide::add);
+        exchange.getConfig().nodes().stream()
+                .filter(node -> (node.kind() == NodeKind.REPLICA || node.equals(gateway)) && !otherSide.contains(node))
+                .forEach(node -> otherSide.forEach(other -> network.partition(node.host(), other.host())));
+
+        assertThat(measureCancelNs()).isLessThan(SECONDS.toNanos(2));
+    }
+
+    @Test
+    void shouldStayAtAGatewayWhileAPartitionAndTheOtherGatewaysAreSilent() {
+        Stream.concat(exchange.getConfig().getReplicas(0).stream(), gateways.stream())
+                .filter(node -> !node.equals(gateway))
+                .forEach(node -> exchange.getProcess(node).pause());
+
+        member.send("35=F|11=B|41=A");
+        exchange.runForMs(10_000);
 
         assertThat(exchange.getFixState("fix-1").getLoginNumber()).isEqualTo(1);
     }

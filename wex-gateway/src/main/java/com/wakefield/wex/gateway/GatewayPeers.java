@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other gateways whose primaries they reach, and answers their queries. */
@@ -120,8 +119,7 @@ final class GatewayPeers {
                 reachedPartitions.set(bitIndex, partition.hasResponsivePrimary());
                 reachedPartitions.set(bitIndex + 1, streamRecentReplies().anyMatch(reply -> reply.get(bitIndex)));
             }
-            UnsafeBuffer payload = new UnsafeBuffer(reachedPartitions.toByteArray());
-            connection.append(new ReachabilityReplyEncoder(), payload, 0, payload.capacity());
+            BitSetPayloads.appendMessage(connection, new ReachabilityReplyEncoder(), reachedPartitions);
         }
 
         @Override
@@ -157,10 +155,7 @@ final class GatewayPeers {
             if (frame.getType() != ReachabilityReplyDecoder.TEMPLATE_ID) {
                 throw frame.createUnexpectedTypeException();
             }
-            ReachabilityReplyDecoder message = frame.decode(new ReachabilityReplyDecoder());
-            byte[] payload = new byte[frame.getPayloadLength(message)];
-            frame.getBuffer().getBytes(frame.getPayloadOffset(message), payload);
-            reply = BitSet.valueOf(payload);
+            reply = BitSetPayloads.decodePayload(frame, new ReachabilityReplyDecoder());
             replyExpiryNs = loop.getNowNs() + MAX_REPLY_AGE_NS;
             refused = false;
         }

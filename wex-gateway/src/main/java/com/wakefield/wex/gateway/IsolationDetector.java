@@ -16,10 +16,12 @@ final class IsolationDetector {
     private static final long REPLY_TIMEOUT_NS = MILLISECONDS.toNanos(300);
 
     /** The gateways notice a partition's failure, and its return, at different times. */
-    private static final long MIN_STABLE_DURATION_NS = MILLISECONDS.toNanos(700);
+    static final long MIN_STABLE_DURATION_NS = MILLISECONDS.toNanos(700);
 
     /** A primary that is often late must not cause new connections to all peers each time. */
     private static final long QUERY_LINGER_NS = MILLISECONDS.toNanos(2_000);
+
+    private static final int CHECKS_PER_MEMBER_QUERY = 4;
 
     private final EventLoop loop;
     private final List<PartitionClient> partitions;
@@ -30,6 +32,7 @@ final class IsolationDetector {
     private final long[] changeTimesNs;
 
     private long queryEndNs = Long.MIN_VALUE;
+    private long checkCount;
 
     IsolationDetector(EventLoop loop, List<PartitionClient> partitions, GatewayPeers peers, MemberMover mover) {
         this.loop = loop;
@@ -50,6 +53,7 @@ final class IsolationDetector {
 
     private void checkPartitions() {
         long nowNs = loop.getNowNs();
+        checkCount++;
         for (PartitionClient partition : partitions) {
             if (!partition.hasResponsivePrimary()) {
                 queryEndNs = nowNs + QUERY_LINGER_NS;
@@ -70,8 +74,25 @@ final class IsolationDetector {
             partition.setReachability(reachability);
             changeTimesNs[index] = nowNs;
         }
-        if (reachability == Reachability.CUT_OFF && nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS) {
-            mover.moveSessions(index, hasAnyPrimary() && !peers.isReachedByPeer(index));
+        // Only a member can find out whether a gateway that does not answer this one is better.
+        if (!peers.isReachedByPeer(index)
+                && (reachability == Reachability.CUT_OFF || reachability == Reachability.PRESUMED_DOWN)
+                && checkCount % CHECKS_PER_MEMBER_QUERY == 0) {
+            mover.sendGatewayQueries(index);
+        }
+        if (nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS) {
+            moveMembers(partition);
+        }
+    }
+
+    private void moveMembers(PartitionClient partition) {
+        int index = partition.getIndex();
+        if (peers.isReachedByPeer(index)) {
+            mover.moveSessions(index, false, login -> true);
+        } else if (partition.getReachability() == Reachability.CUT_OFF) {
+            mover.moveSessions(index, hasAnyPrimary(), login -> !login.forwardsQueries());
+        } else if (partition.getReachability() == Reachability.PRESUMED_DOWN && mayHaveSilentGateway(partition)) {
+            mover.moveSessions(index, true, login -> !login.forwardsQueries() && login.hasWaitingInput(index));
         }
     }
 
@@ -92,11 +113,17 @@ final class IsolationDetector {
                                 other -> other.hasResponsivePrimary() && other.getGatewayCount() > knownGatewayCount)) {
             return Reachability.CUT_OFF;
         }
-        boolean hadNoOtherGateway =
-                partition.getGatewayCount() != 0 && partition.getGatewayCount() <= knownGatewayCount;
-        return partition.hasResponsiveReplica() || hadNoOtherGateway || peers.haveAllRepliedOrRefused()
+        return partition.hasResponsiveReplica() || !mayHaveSilentGateway(partition)
                 ? Reachability.PRESUMED_DOWN
                 : Reachability.CUT_OFF;
+    }
+
+    /**
+     * Returns whether a gateway that neither replies nor refuses may have served {@code partition} until its outage.
+     */
+    private boolean mayHaveSilentGateway(PartitionClient partition) {
+        return !peers.haveAllRepliedOrRefused()
+                && (partition.getGatewayCount() == 0 || partition.getGatewayCount() > 1 + peers.countReplies());
     }
 
     private boolean hasAnyPrimary() {

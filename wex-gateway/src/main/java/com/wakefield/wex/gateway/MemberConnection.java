@@ -7,7 +7,9 @@ import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.EnableGatewayQueriesDecoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
+import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
@@ -46,6 +48,8 @@ final class MemberConnection implements ConnectionHandler {
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
     private @Nullable MemberLogin login;
+    private boolean forwardsQueries;
+    private boolean hasSentQuery;
 
     /** A FIX gateway's link is inside the exchange, so any time after this counts as waiting. */
     private long expectedArrivalNs = Long.MAX_VALUE;
@@ -107,6 +111,15 @@ final class MemberConnection implements ConnectionHandler {
         return login != null;
     }
 
+    boolean forwardsQueries() {
+        return forwardsQueries;
+    }
+
+    /** Returns whether the member is logged in at another gateway, whose queries this connection carries. */
+    boolean isOnlyForQueries() {
+        return hasSentQuery && login == null;
+    }
+
     /** Returns the size of the unsent output and of the held requests. */
     long getBufferedBytes() {
         return connection.getPendingBytes() + (login == null ? 0 : login.getHeldBytes());
@@ -152,6 +165,11 @@ final class MemberConnection implements ConnectionHandler {
         } else if (frame.getType() == FixSymbolRouteDecoder.TEMPLATE_ID
                 && account.protocol().isFix()) {
             confirmRoute(frame);
+        } else if (frame.getType() == EnableGatewayQueriesDecoder.TEMPLATE_ID) {
+            forwardsQueries = true;
+        } else if (frame.getType() == GatewayQueryDecoder.TEMPLATE_ID) {
+            hasSentQuery = true;
+            GatewayQueries.answerQuery(this, partitions, frame);
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {

@@ -46,7 +46,7 @@ final class MemberConnections {
     /** Leaves out the connections of FIX gateways, which outlast their members'. */
     long getNativeCount() {
         return connections.stream()
-                .filter(connection -> !connection.getAccount().protocol().isFix())
+                .filter(connection -> !connection.getAccount().protocol().isFix() && !connection.isOnlyForQueries())
                 .count();
     }
 

@@ -115,6 +115,20 @@ final class MemberLogin {
         }
     }
 
+    boolean hasWaitingInput(int partition) {
+        return routes[partition].hasWaitingInput();
+    }
+
+    /** Returns whether the member can look for a better gateway while it trades through this one. */
+    boolean forwardsQueries() {
+        return phase == Phase.ACCEPTED && member.forwardsQueries();
+    }
+
+    void sendGatewayQuery(int missingPartition) {
+        GatewayQueries.sendQuery(
+                member.getConnection(), partitions, missingPartition, hasWaitingInput(missingPartition));
+    }
+
     void disconnect(String cause) {
         output.disconnect(cause);
     }

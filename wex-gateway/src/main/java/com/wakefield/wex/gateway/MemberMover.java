@@ -6,15 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Disconnects members so that they try another gateway. A session that returns has found no better one, so it may stay
- * for a while, and trade in the partitions that this gateway reaches.
+ * Makes members try another gateway: by a query if they forward those, or by a disconnection. A session that returns
+ * has found no better one, so it may stay for a while, and trade in the partitions that this gateway reaches.
  */
 final class MemberMover {
     private static final Logger LOG = LoggerFactory.getLogger(MemberMover.class);
@@ -31,6 +31,7 @@ final class MemberMover {
     private final EventLoop loop;
     private final Set<MemberLogin> logins = new LinkedHashSet<>();
     private final Map<Integer, Move> lastMovesBySession = new HashMap<>();
+    private final Map<Integer, Long> offerTimesNsBySession = new HashMap<>();
     private long nextWarningNs = Long.MIN_VALUE;
 
     MemberMover(EventLoop loop) {
@@ -45,19 +46,28 @@ final class MemberMover {
         logins.remove(login);
     }
 
-    /** Returns whether {@code login} follows one that was sent to another gateway. */
+    /** This gateway has told {@code session} that it is better than the session's current one. */
+    void onOffer(int session) {
+        offerTimesNsBySession.put(session, loop.getNowNs());
+    }
+
+    /** Returns whether {@code login} follows one that was sent to another gateway, or an offer. */
     boolean hasReturned(MemberLogin login) {
         return getDelayNs(login) > 0;
     }
 
+    void sendGatewayQueries(int partition) {
+        logins.stream().filter(MemberLogin::forwardsQueries).forEach(login -> login.sendGatewayQuery(partition));
+    }
+
     /**
-     * Disconnects the logins whose delay has ended.
+     * Disconnects the logins that match {@code filter} and whose delay has ended.
      *
      * @param backsOff whether each return doubles the delay, because there may be no better gateway
      */
-    void moveSessions(int partition, boolean backsOff) {
+    void moveSessions(int partition, boolean backsOff, Predicate<MemberLogin> filter) {
         long nowNs = loop.getNowNs();
-        for (MemberLogin login : List.copyOf(logins)) {
+        for (MemberLogin login : logins.stream().filter(filter).toList()) {
             long delayNs = getDelayNs(login);
             if (nowNs - login.getStartNs() >= (backsOff ? delayNs : Math.min(delayNs, MIN_DELAY_NS))) {
                 long nextDelayNs = Math.max(MIN_DELAY_NS, backsOff ? Math.min(2 * delayNs, MAX_DELAY_NS) : 0);
@@ -71,11 +81,13 @@ final class MemberMover {
 
     private long getDelayNs(MemberLogin login) {
         Move move = lastMovesBySession.get(login.getId().session());
+        Long offerNs = offerTimesNsBySession.get(login.getId().session());
+        long minDelayNs = offerNs != null && login.getStartNs() - offerNs < MIN_DELAY_NS ? MIN_DELAY_NS : 0;
         return move != null
                         && move.clientId() == login.getId().clientId()
                         && login.getStartNs() - move.timeNs() < RETURN_TIMEOUT_NS
                 ? move.delayNs()
-                : 0;
+                : minDelayNs;
     }
 
     private void logMove(int partition, long nowNs) {

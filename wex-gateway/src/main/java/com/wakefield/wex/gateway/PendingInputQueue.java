@@ -31,6 +31,10 @@ final class PendingInputQueue {
         return overdueCancels.size() + recentInputs.size();
     }
 
+    boolean hasOverdueCancel() {
+        return overdueCancels.size() > 0;
+    }
+
     void trimCapacity() {
         recentInputs.trimCapacity();
     }

@@ -52,6 +52,7 @@ final class SessionRoute {
 
     private int clientFirstLoginNumber;
 
+    private long lastLinkSequence;
     private boolean waiting;
     private boolean full;
     private boolean closed;
@@ -71,6 +72,11 @@ final class SessionRoute {
     /** Once the login is confirmed, this holds for every symbol that an earlier login can have traded here. */
     boolean hasSymbol(long symbol) {
         return partition.hasSymbol(symbol);
+    }
+
+    /** Returns whether the member awaits an answer that only the partition can give. */
+    boolean hasWaitingInput() {
+        return pendingInputs.hasOverdueCancel() || !partition.isAcknowledged(lastLinkSequence);
     }
 
     int getPendingBytes() {
@@ -189,7 +195,7 @@ final class SessionRoute {
     private void forward(OrderInputDecoder input, long arrivalNs) {
         int offset = input.offset() - Frame.HEADER_LENGTH;
         if (input.request().action() != Action.MASS_CANCEL) {
-            partition.forward(session, input.buffer(), offset, 1, arrivalNs);
+            lastLinkSequence = partition.forward(session, input.buffer(), offset, 1, arrivalNs);
             return;
         }
         massCancelInput.putBytes(0, input.buffer(), offset, Requests.INPUT_FRAME_LENGTH);
@@ -198,7 +204,7 @@ final class SessionRoute {
             // partition.
             massCancelEncoder.firstLoginNumber(Math.max(input.firstLoginNumber(), clientFirstLoginNumber));
         }
-        partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
+        lastLinkSequence = partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
     }
 
     private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {

@@ -41,12 +41,7 @@ class GatewayIsolationTest {
         TestMember member = logInAndEnterOrder(exchange.createOptions(1));
         List<NodeConfig> cutNodes = new ArrayList<>(exchange.getReplicas(0));
         cutNodes.add(exchange.getGateway(1));
-        for (NodeConfig node : cutNodes) {
-            for (SimulatedLink link : List.of(exchange.getLink(gateway, node), exchange.getLink(node, gateway))) {
-                link.setRefusing(isRefusing);
-                link.setBlocked(!isRefusing);
-            }
-        }
+        cutLinks(gateway, cutNodes, isRefusing);
 
         assertOrderIsCanceledWithinMs(member, 1_500);
     }
@@ -145,17 +140,71 @@ class GatewayIsolationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 3, message = "CANCELED")
     void shouldMoveAMemberWhenEachSideOfASplitHasOnePartition() {
         TestMember member = logInAndEnterOrder(exchange.createOptions(1));
-        List<NodeConfig> otherSide = new ArrayList<>(exchange.getBackups(0));
-        otherSide.add(exchange.getGateway(1));
 
-        exchange.getConfig().nodes().stream()
-                .filter(node -> !otherSide.contains(node))
-                .forEach(node -> exchange.cutLinks(node, otherSide));
+        splitBetweenPartitions(false);
 
-        assertOrderIsCanceledWithinMs(member, 8_000);
+        assertOrderIsCanceledWithinMs(member, 2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCrossASplitOnlyForARequestThatWaits(boolean isRefusing) {
+        TestMember member = logInAndEnterOrder(exchange.createOptions(1));
+        splitBetweenPartitions(isRefusing);
+        exchange.runForMs(10_000);
+        assertThat(member.getDisconnectCount()).isZero();
+
+        assertOrderIsCanceledWithinMs(member, 1_000);
+        member.getSession().cancel(1, ZETA);
+        exchange.runForMs(10_000);
+
+        assertThat(member.getSession().getUnansweredCount()).isZero();
+        assertThat(member.getDisconnectCount()).isEqualTo(2);
+    }
+
+    @Test
+    void shouldDisconnectAMemberWithoutQueriesInASplitOnceItsCancelWaits() {
+        PlainMember member = new PlainMember(exchange, 1);
+        long orderId = member.enterOrder(ACME);
+        exchange.runForMs(1_000);
+        splitBetweenPartitions(false);
+        exchange.runForMs(5_000);
+        assertThat(member.getConnection().isOpen()).isTrue();
+
+        member.sendCancel(orderId, ACME);
+        exchange.runForMs(100);
+
+        assertThat(member.getConnection().getCloseText()).contains("cannot reach partition 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 6})
+    void shouldKeepAMemberWithAWaitingCancelWhileReplicasAndTheOtherGatewayAreSilent(int replicaCount) {
+        TestMember member = logInAndEnterOrder(exchange.createOptions(1));
+        exchange.runForMs(1_000);
+        List<NodeConfig> silentNodes = pauseOtherGatewayAndReplicas(replicaCount);
+
+        member.getSession().cancel(1, ACME);
+        exchange.runForMs(10_000);
+        silentNodes.forEach(node -> exchange.getProcess(node).resume());
+        exchange.runForMs(5_000);
+
+        assertThat(member.getDisconnectCount()).isZero();
+        assertThat(member.getReportTypes()).containsExactly(ACCEPTED, CANCELED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 3, message = "the connection is open")
+    void shouldKeepAMemberWithoutQueriesWhileAPartitionAndTheOtherGatewayAreSilent() {
+        PlainMember member = new PlainMember(exchange, 1);
+        pauseOtherGatewayAndReplicas(3);
+
+        member.sendCancel(1, ACME);
+        exchange.runForMs(10_000);
+
+        assertThat(member.getConnection().isOpen()).as("the connection is open").isTrue();
     }
 
     @Test
@@ -241,6 +290,32 @@ class GatewayIsolationTest {
         exchange.waitUntil(connection::isClosed);
 
         assertThat(connection.getCloseText()).startsWith("CLOSED").contains("wrong password");
+    }
+
+    /** Separates the second gateway and a majority of partition 0 from the other nodes. */
+    private void splitBetweenPartitions(boolean isRefusing) {
+        List<NodeConfig> otherSide = new ArrayList<>(exchange.getBackups(0));
+        otherSide.add(exchange.getGateway(1));
+        exchange.getConfig().nodes().stream()
+                .filter(node -> node.kind() != NodeKind.PUBLISHER && !otherSide.contains(node))
+                .forEach(node -> cutLinks(node, otherSide, isRefusing));
+    }
+
+    private void cutLinks(NodeConfig node, List<NodeConfig> others, boolean isRefusing) {
+        for (NodeConfig other : others) {
+            for (SimulatedLink link : List.of(exchange.getLink(node, other), exchange.getLink(other, node))) {
+                link.setRefusing(isRefusing);
+                link.setBlocked(!isRefusing);
+            }
+        }
+    }
+
+    private List<NodeConfig> pauseOtherGatewayAndReplicas(int replicaCount) {
+        List<NodeConfig> nodes =
+                new ArrayList<>(exchange.getConfig().getNodes(NodeKind.REPLICA).subList(0, replicaCount));
+        nodes.add(exchange.getGateway(1));
+        exchange.pauseNodes(nodes);
+        return nodes;
     }
 
     private void cutFromAllReplicas() {

@@ -13,6 +13,7 @@ import java.util.List;
 public final class Connector implements AutoCloseable {
     private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(2);
     private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
+    private static final int NO_INDEX = -1;
 
     private final EventLoop loop;
     private final List<Endpoint> endpoints;
@@ -22,6 +23,7 @@ public final class Connector implements AutoCloseable {
     private final Timer retryTimer;
     private Connection connection;
     private int endpointIndex;
+    private int requestedIndex = NO_INDEX;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
     private boolean closed;
 
@@ -55,6 +57,12 @@ public final class Connector implements AutoCloseable {
         return endpoints.get(endpointIndex);
     }
 
+    /** Closes the open connection with {@code cause}, and tries {@code endpoint} next. */
+    public void moveTo(Endpoint endpoint, String cause) {
+        requestedIndex = endpoints.indexOf(endpoint);
+        connection.disconnect(DisconnectReason.CLOSED, cause);
+    }
+
     /** Closes the connection and stops reconnecting. */
     @Override
     public void close() {
@@ -73,7 +81,8 @@ public final class Connector implements AutoCloseable {
     }
 
     private void selectNextEndpoint() {
-        endpointIndex = (endpointIndex + 1) % endpoints.size();
+        endpointIndex = requestedIndex == NO_INDEX ? (endpointIndex + 1) % endpoints.size() : requestedIndex;
+        requestedIndex = NO_INDEX;
         if (endpointIndex == 0) {
             retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
         }

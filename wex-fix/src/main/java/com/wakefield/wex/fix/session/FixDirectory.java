@@ -103,6 +103,12 @@ public final class FixDirectory {
         return gateways.size();
     }
 
+    List<Endpoint> getGateways() {
+        return gateways.stream()
+                .map(gateway -> gateway.getEndpoint(Service.ORDER))
+                .toList();
+    }
+
     Endpoint getGateway(long index) {
         return gateways.get(Math.floorMod(index, gateways.size())).getEndpoint(Service.ORDER);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.client.GatewayFinder;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.fix.state.SessionState;
@@ -13,6 +14,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
+import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
@@ -26,6 +28,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
@@ -69,6 +72,7 @@ final class NativeLink implements ConnectionHandler {
     private final Timer retryTimer;
     private final Timer readTimer;
     private final CancelWatchdog watchdog;
+    private final GatewayFinder gatewayFinder;
     private final LostOrders lostOrders;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
@@ -99,6 +103,8 @@ final class NativeLink implements ConnectionHandler {
         this.retryTimer = server.getLoop().createTimer(this::logIn);
         this.readTimer = server.getLoop().createTimer(this::updateReading);
         this.watchdog = new CancelWatchdog(server.getLoop(), this::awaitsCancelAnswer);
+        this.gatewayFinder = new GatewayFinder(
+                server.getLoop(), server.getDirectory().getNativeCredentials(account), this::moveToGateway);
         this.lostOrders = new LostOrders(server.getInputs(), account.session());
         this.maxBacklogBytes =
                 account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
@@ -170,6 +176,7 @@ final class NativeLink implements ConnectionHandler {
     void close() {
         loggedIn = false;
         retryTimer.cancel();
+        gatewayFinder.stopQueries();
         lostOrders.clear();
         if (prober != null) {
             prober.stop();
@@ -191,6 +198,8 @@ final class NativeLink implements ConnectionHandler {
             watchdog.watch(opened, server.getLoop().getNowNs() - connectNs);
         }
         SessionState state = server.getState(account);
+        FixDirectory directory = server.getDirectory();
+        gatewayFinder.enableQueries(opened, directory.getGateway(gatewayIndex), directory.getGateways());
         state.getStreamPositions().appendResumeMessages(opened);
         int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
                 ? CancelOnDisconnect.OFF
@@ -221,6 +230,7 @@ final class NativeLink implements ConnectionHandler {
             case FixSymbolRouteDecoder.TEMPLATE_ID ->
                 lostOrders.onRouteConfirmed(
                         frame.decode(new FixSymbolRouteDecoder()).symbol());
+            case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
             case LoginRejectedDecoder.TEMPLATE_ID ->
                 usedLoginNumber = frame.decode(new LoginRejectedDecoder()).loginNumber();
@@ -257,6 +267,11 @@ final class NativeLink implements ConnectionHandler {
     private boolean hasReplayedDay() {
         SessionState state = server.getReplica().getStateMachine().findSession(account.session());
         return state != null && state.hasReplayedDay();
+    }
+
+    private void moveToGateway(Endpoint gateway) {
+        gatewayIndex = server.getDirectory().getGateways().indexOf(gateway);
+        scheduleLogin();
     }
 
     private boolean awaitsCancelAnswer() {
