@@ -1,25 +1,30 @@
 # Bug 8: The wait of a FIX order is understated
 
-Status: open.
+Status: fixed.
 
 **Found by.** A review of the documented limits against the brief.
 
-**Symptom.** A resent order was accepted 3 s late with QueuedMicros 268. That part is fixed. Still open: the usual save time of the shard,
-with its jitter margin, is left out of the 5 ms. With synced journals, a simulated stall of 3 ms showed as 1,793 µs, and orders were
-accepted after one of 7 ms.
+**Symptom.** A resent order was accepted 3 s late with QueuedMicros 268. With synced journals, a simulated stall of 3 ms showed as 1,793 µs,
+and orders were accepted after one of 7 ms. With backups 70 ms away and 50% jitter, an idle shard answered 1,227 of 2,000 orders with busy.
 
-The margin also errs the other way. With backups 70 ms away and 50% jitter, an idle shard answered 1,227 of 2,000 orders with busy;
-`OverloadTest.shouldRefuseNothingBecauseOfTheJitterOfDistantBackups` is an expected failure for that.
+**Cause.** The age of a resent order began at the resend. For the save, the shard subtracted an estimate of its usual duration with a jitter
+margin, because it could not tell a slow path from a queue. Earlier stalls widened that margin, and it was too narrow for a long path.
 
-**Cause.** The age of a resent order began at the resend. For the save, the shard subtracts the recent minimum plus a margin of up to that
-minimum plus 5 ms, because it cannot tell a slow path from a queue.
+**Attempts.** Two stricter estimates were built: the minimum alone, and the mean. With idle backups 20 or 70 ms away, three cases accepted 0
+to 642 and 0 to 1,118 of 2,000 orders, so both were reverted. So was a margin of at most twice the minimum.
 
-**Attempts.** A resend now counts from its OrigSendingTime, on the member's clock; with whole seconds it is busy. For the save, two stricter
-estimates were built: the minimum alone, and the mean. With idle backups 20 or 70 ms away, three cases accepted 0 to 642 and 0 to 1,118 of
-2,000 orders, so both were reverted. So was a margin of at most twice the minimum, with which one such case refused 83 orders in one of six
-seeds.
+**Fix.** A resend counts from its OrigSendingTime, on the member's clock; with whole seconds it is busy.
 
-**Test.** `ResentOrderTest`. `SyncedOverloadTest.shouldRefuseAnOrderThatQueuedPastTheLimitAfterEarlierJitter` and
-`OverloadTest.shouldReportTheWholeWaitOfAFirstOrderWithoutSyncs` in `wex-fix` are expected failures.
+The wait of a save is measured. An acknowledgement echoes the send time of its oldest entry, and says how long the backup has held that
+since it reached the socket. The rest of the round trip was on the wire, and is left out up to three times its minimum. The only other time
+left out is the fastest recent sync, which is work and not a queue: counting it would refuse every FIX order on a disk that syncs in 5 ms. A
+slower sync and the wait behind another count. Backups now detect their own pauses, as the primary does.
 
-**Cost.** Nearly every resent order gets busy, as does one that waited over 5 ms behind a gap.
+**Test.** `ResentOrderTest`, `SyncedOverloadTest` and `OverloadTest` in `wex-fix`, which has its released jitter again, and no warm-up orders.
+
+One released case needed the bug. In `shouldRefuseOrdersThatQueuedInTheSocketOfASlowPrimary`, an iteration takes 1 ms, and batch n leaves
+the shard after n + 1 ms. It required four or five accepted batches, because the last millisecond passed for the usual time of a save. The
+fourth has measured 4.84 ms at the shard alone, so it now requires three or four.
+
+**Cost.** Nearly every resent order gets busy, as does one that waited over 5 ms behind a gap. Uneven or slow syncs make more orders busy
+than before. An idle backup wakes every millisecond. In every replica set, an Append has 8 more bytes and its acknowledgement 24.

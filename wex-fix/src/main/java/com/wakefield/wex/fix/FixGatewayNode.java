@@ -17,6 +17,7 @@ import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.BlockLoader;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
+import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
@@ -104,7 +105,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.memoryReserver = new MemoryReserver(loop.createWorker("memory-reserver"), replica::getStateMachine);
         // Parsing it at the first Logon would pause the event loop.
         requireNonNull(FixDictionary.INSTANCE);
-        loop.enablePauseDetection(() -> server != null || port.getProxyCount() > 0);
+        loop.enablePauseDetection(() -> replica.getServingRole() != ReplicaRole.RECOVERING || port.getProxyCount() > 0);
         loop.addAgent(this::doWork);
     }
 
@@ -209,6 +210,13 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
                 server = new SessionServer(loop, replica, directory, day, maxStateBytes, counters, blockLoader);
+            }
+        }
+
+        @Override
+        public void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
+            if (server != null && ack.epoch() == replica.getServingEpoch()) {
+                server.onAppendAck(ack, arrivalNs, ownSyncNs);
             }
         }
 

@@ -10,7 +10,6 @@ import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
@@ -32,7 +31,7 @@ class OverloadTest {
     /** Large enough that a backlog is applied from memory. */
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
-    /** A sync's jitter would add a margin to the limit that these tests measure. {@link SyncedOverloadTest} has it. */
+    /** A sync's jitter would add to the waits that these tests measure. {@link SyncedOverloadTest} has it. */
     private TestExchange exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
 
     @AfterEach
@@ -69,9 +68,8 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 8, message = "QueuedMicros")
     void shouldReportTheWholeWaitOfAFirstOrderWithoutSyncs() {
-        // The first jitter margin depends on a few random latencies.
+        // The first estimate of the path depends on a few random latencies.
         for (int seed = 1; seed <= 20; seed++) {
             exchange.close();
             exchange = new TestExchange(
@@ -88,11 +86,7 @@ class OverloadTest {
 
     @Test
     void shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway() {
-        exchange.close();
-        exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
         TestInitiator member = exchange.logOn("fix-1");
-        // The jitter margin starts large, and needs samples to converge.
-        IntStream.range(0, 50).forEach(index -> member.enterOrder("11=" + index));
         List<SimulatedProcess> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY).stream()
                 .map(exchange::getProcess)
                 .toList();
@@ -255,8 +249,8 @@ class OverloadTest {
         }
         primary.setIterationListener(() -> {});
 
-        // An iteration takes 1 ms, and reads 135 to 145 orders.
-        assertThat(countAcceptedOrders(member, 2_000)).isBetween(4 * 135, 5 * 145);
+        // An iteration takes 1 ms, and reads 135 to 145 orders. The next one forwards them.
+        assertThat(countAcceptedOrders(member, 2_000)).isBetween(3 * 135, 4 * 145);
         member.enterOrder("11=after the overload");
     }
 
@@ -285,35 +279,53 @@ class OverloadTest {
     @ParameterizedTest
     @CsvSource({"4,PRIMARY", "20,PRIMARY", "70,PRIMARY", "4,BACKUP", "70,BACKUP"})
     void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs, Node.Role endpointRole) {
-        assertThat(countAcceptedWithDistantBackups(oneWayLatencyMs, oneWayLatencyMs / 2, endpointRole))
+        assertThat(countAcceptedWithDistantBackups(oneWayLatencyMs, endpointRole))
                 .isEqualTo(2_000);
     }
 
-    /** With this jitter, a round trip can exceed twice the minimum, which counts as queueing. */
+    /** With this jitter, a round trip can exceed twice the minimum. */
     @Test
-    @ExpectedFailure(bug = 8, message = "orders that an idle shard has accepted")
     void shouldRefuseNothingBecauseOfTheJitterOfDistantBackups() {
         for (int seed = 1; seed <= 200; seed++) {
             exchange.close();
             exchange = new TestExchange(
                     seed, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES, Map.of("sync_before_ack", "false"));
 
-            assertThat(countAcceptedWithDistantBackups(70, 0, Node.Role.PRIMARY))
+            assertThat(countAcceptedWithDistantBackups(70, Node.Role.PRIMARY))
                     .as("orders that an idle shard has accepted")
                     .isEqualTo(2_000);
         }
     }
 
-    /** The part of {@code oneWayLatencyMs} beyond {@code fixedDelayMs} varies by 50%. */
-    private int countAcceptedWithDistantBackups(int oneWayLatencyMs, int fixedDelayMs, Node.Role endpointRole) {
+    @Test
+    void shouldCountAPauseOfDistantBackupsThatIsShorterThanTheirJitter() {
+        setBackupLatency(20);
+        TestInitiator member = exchange.logOn("fix-1");
+        for (int index = 0; index < 20; index++) {
+            member.enterOrder("11=accepted-" + index);
+            exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+            member.sendOrder("11=refused-" + index);
+            // The order reaches the backups within 30 ms.
+            exchange.runForMs(36);
+            exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+
+            member.expectMessage("150=8|5002=100");
+        }
+    }
+
+    /** Each packet's latency varies by 50%. */
+    private void setBackupLatency(int oneWayLatencyMs) {
         for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {
             for (NodeConfig target : exchange.getConfig().getFixGateways(0)) {
                 SimulatedLink link = exchange.getSimulation().getNetwork().getLink(source.host(), target.host());
-                link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs - fixedDelayMs));
-                link.setFixedDelayNs(MILLISECONDS.toNanos(fixedDelayMs));
+                link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs));
             }
         }
         exchange.killAndWipe(exchange.getFixPrimary());
+    }
+
+    private int countAcceptedWithDistantBackups(int oneWayLatencyMs, Node.Role endpointRole) {
+        setBackupLatency(oneWayLatencyMs);
         TestInitiator member =
                 exchange.logOn("fix-1", exchange.getFixGateways(endpointRole).get(0));
 

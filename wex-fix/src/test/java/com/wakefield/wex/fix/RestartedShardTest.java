@@ -107,6 +107,25 @@ class RestartedShardTest {
         member.expectMessage("150=4|55=ZETA");
     }
 
+    @Test
+    void shouldReportNoStateOfAnUnverifiedClOrdId() {
+        member.enterOrder("11=Z|55=ZETA");
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+        restartShardAndReadEvents(0);
+
+        for (int count = 0; count < 2; count++) {
+            member.sendOrder("11=Z|55=ZETA|97=Y");
+            member.expectMessage("150=8|11=Z|5002=107");
+        }
+        member.send("35=H|11=Z|55=ZETA|54=1");
+        member.expectMessage("150=I|5002=102");
+
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+        member.expectMessage("150=0");
+        member.sendOrder("11=Z|55=ZETA|97=Y");
+        member.expectMessage("150=I|11=Z|39=0");
+    }
+
     /** Each failed connection takes a login number, so no partition refuses the first login as stale. */
     @Test
     void shouldNotAnswerBusyForAPartitionThatHasNeverBeenReplayed() {

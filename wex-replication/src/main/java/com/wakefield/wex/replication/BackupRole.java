@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.FollowResult;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.transport.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class BackupRole {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRole.class);
 
+    private final EventLoop loop;
     private final ReplicaState state;
     private final PeerSet peerSet;
     private final Storage<?> storage;
@@ -34,6 +36,7 @@ final class BackupRole {
     private final Consumer<String> haltAction;
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAckEncoder ackEncoder = new AppendAckEncoder();
+    private final AppendTimes appendTimes = new AppendTimes();
 
     private @Nullable Peer primary;
     private boolean reconciled;
@@ -45,6 +48,7 @@ final class BackupRole {
     private long acknowledgedPosition;
 
     BackupRole(
+            EventLoop loop,
             ReplicaState state,
             PeerSet peerSet,
             Storage<?> storage,
@@ -52,6 +56,7 @@ final class BackupRole {
             TruncationGuard truncationGuard,
             Consumer<String> haltAction) {
         this.truncationGuard = truncationGuard;
+        this.loop = loop;
         this.state = state;
         this.peerSet = peerSet;
         this.storage = storage;
@@ -75,6 +80,7 @@ final class BackupRole {
         primaryStoredPosition = 0;
         primarySavedPosition = 0;
         acknowledgedPosition = 0;
+        appendTimes.clear();
         snapshotTransfer.cancelDownload();
     }
 
@@ -151,6 +157,12 @@ final class BackupRole {
                 LOG.warn("the disk is too slow; pausing replication at position {}", journal.getEndPosition());
                 awaitDisk();
             }
+            if (!state.isRecovering()) {
+                appendTimes.onAppend(
+                        journal.getEndPosition(),
+                        append.sentNs(),
+                        peer.getConnection().getArrivalNs());
+            }
         }
     }
 
@@ -217,7 +229,12 @@ final class BackupRole {
     private void acknowledge(Peer peer, long storedPosition) {
         if (storedPosition > acknowledgedPosition) {
             acknowledgedPosition = storedPosition;
-            peer.getConnection().append(ackEncoder).epoch(state.getEpoch()).storedPosition(storedPosition);
+            peer.getConnection()
+                    .append(ackEncoder)
+                    .epoch(state.getEpoch())
+                    .storedPosition(storedPosition)
+                    .syncNs(storage.getSyncer().getRequiredSyncNs());
+            appendTimes.fillAck(ackEncoder, storedPosition, loop.refreshTime());
             peer.getConnection().flushUnlessPaced();
         }
         // An entry of the current epoch in both this journal and another is saved, before the primary knows it.

@@ -303,7 +303,8 @@ final class PrimaryRole {
             announcedSavedPosition = state.getSavedPosition();
             append.epoch(state.getEpoch())
                     .storedPosition(announcedStoredPosition)
-                    .savedPosition(state.getSavedPosition());
+                    .savedPosition(state.getSavedPosition())
+                    .sentNs(loop.getNowNs());
         }
     }
 }

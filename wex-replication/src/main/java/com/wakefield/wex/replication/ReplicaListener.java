@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.protocol.codec.AppendAckDecoder;
+
 /** The node around a {@link Replica}. All calls are on the event loop. */
 public interface ReplicaListener {
     /** The serving role or the epoch has changed. The state machine is replaced only while the role is RECOVERING. */
@@ -7,6 +9,9 @@ public interface ReplicaListener {
 
     /** Returns whether a result of any entry after {@code position} has left this process. */
     boolean hasDeliveredResultsAfter(long position);
+
+    /** {@code ack} reached the socket at {@code arrivalNs}. {@code ownSyncNs} is this replica's value of its syncNs. */
+    default void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {}
 
     /** Returns how well this node could serve as the primary, from 0 to 65,534. Each status tells the peers. */
     default int getPriority() {

@@ -66,6 +66,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         primaryRole = new PrimaryRole(loop, state, peerSet, storage);
         snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, stopServing);
         backupRole = new BackupRole(
+                loop,
                 state,
                 peerSet,
                 storage,
@@ -194,7 +195,13 @@ final class ReplicaProtocol implements PeerSet.Handler {
         Connection connection = peer.getConnection();
         switch (frame.getType()) {
             case AppendDecoder.TEMPLATE_ID -> backupRole.onAppend(peer, frame);
-            case AppendAckDecoder.TEMPLATE_ID -> primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
+            case AppendAckDecoder.TEMPLATE_ID -> {
+                primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
+                listener.onAppendAck(
+                        ackDecoder,
+                        connection.getArrivalNs(),
+                        storage.getSyncer().getRequiredSyncNs());
+            }
             case PeerStatusDecoder.TEMPLATE_ID -> onStatus(peer, frame.decode(statusDecoder));
             case VoteRequestDecoder.TEMPLATE_ID -> election.onVoteRequest(peer, frame.decode(new VoteRequestDecoder()));
             case VoteResponseDecoder.TEMPLATE_ID ->

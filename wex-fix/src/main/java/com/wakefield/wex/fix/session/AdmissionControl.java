@@ -12,7 +12,8 @@ import org.agrona.collections.LongArrayQueue;
 
 /**
  * Measures how long orders wait in the FIX gateway, and decides which have waited too long. It times a request on the
- * primary's clock, from its arrival in the member's socket until it is saved, and subtracts the usual time of a save.
+ * primary's clock, from its arrival in the member's socket until it is saved, less what {@link SaveMeter} does not
+ * count.
  */
 final class AdmissionControl {
     // After an order has expired, the sessions that send most are refused early, which costs half as much.
@@ -28,17 +29,20 @@ final class AdmissionControl {
 
     private final EventLoop loop;
     private final Replica<?> replica;
+    private final SaveMeter saveMeter;
     private final QueueDelayController journalDelay = new QueueDelayController();
-    // The controller forgets its own estimate when idle, and would take a stall that follows for the usual latency.
+    // The controller forgets its own estimate when idle.
     private final RoundTripEstimator saveLatency = new RoundTripEstimator();
-    // For each unsaved request, its wait in the socket and then the time at which it was read.
-    private final LongArrayQueue unsavedTimesNs = new LongArrayQueue();
+    // For each unsaved request, its wait in the socket, the time at which it was read, and the position of its entry.
+    private final LongArrayQueue unsavedRequests = new LongArrayQueue();
     private long endPosition;
     private long savedSocketWaitNs;
     private long savedReadNs;
+    private long savedEntryPosition;
     private long lastExpiryNs;
 
-    AdmissionControl(EventLoop loop, Replica<?> replica) {
+    AdmissionControl(EventLoop loop, Replica<?> replica, SaveMeter saveMeter) {
+        this.saveMeter = saveMeter;
         this.loop = loop;
         this.replica = replica;
         this.endPosition = replica.getEndPosition();
@@ -54,6 +58,7 @@ final class AdmissionControl {
         if (latencyNs >= 0) {
             saveLatency.addSample(latencyNs, nowNs);
         }
+        saveMeter.onApplied(replica.getAppliedPosition(), nowNs);
         if (nowNs - lastExpiryNs > OVERLOAD_DURATION_NS) {
             journalDelay.onQueueEmpty();
         }
@@ -71,25 +76,27 @@ final class AdmissionControl {
      * socket together.
      */
     boolean refusesOrder(long arrivalNs, int batchIndex) {
-        long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveLatency.getPathDelayNs();
+        long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveMeter.getMaxUncountedNs();
         return journalDelayNs > QueueDelayController.MAX_QUEUED_NS
                 || loop.getNowNs() - arrivalNs > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
     }
 
     void onRequestAppended(long arrivalNs) {
-        unsavedTimesNs.addLong(loop.getNowNs() - arrivalNs);
-        unsavedTimesNs.addLong(loop.getNowNs());
+        unsavedRequests.addLong(loop.getNowNs() - arrivalNs);
+        unsavedRequests.addLong(loop.getNowNs());
+        unsavedRequests.addLong(replica.getEndPosition());
     }
 
     void onRequestSaved() {
-        savedSocketWaitNs = unsavedTimesNs.removeLong();
-        savedReadNs = unsavedTimesNs.removeLong();
+        savedSocketWaitNs = unsavedRequests.removeLong();
+        savedReadNs = unsavedRequests.removeLong();
+        savedEntryPosition = unsavedRequests.removeLong();
     }
 
     /** Returns how long the order that was saved last has waited. Past the queue limit it has expired. */
     long measureSavedOrder() {
         long queuedNs =
-                savedSocketWaitNs + Math.max(0, loop.refreshTime() - savedReadNs - saveLatency.getPathDelayNs());
+                savedSocketWaitNs + saveMeter.measureWaitNs(savedEntryPosition, savedReadNs, loop.refreshTime());
         loop.getStageLatencies().record(Stage.QUEUE, queuedNs);
         if (queuedNs > QueueDelayController.MAX_QUEUED_NS) {
             lastExpiryNs = loop.getNowNs();

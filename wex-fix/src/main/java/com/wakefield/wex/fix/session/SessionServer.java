@@ -13,6 +13,7 @@ import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.ArrivalEstimator;
@@ -42,6 +43,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final FixState state;
     private final InputWriter inputs;
     private final ShardLimits limits;
+    private final SaveMeter saveMeter = new SaveMeter();
     private final AdmissionControl admission;
     private final FixCounters counters;
     private final BlockLoader blockLoader;
@@ -73,7 +75,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.state = replica.getStateMachine();
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
-        this.admission = new AdmissionControl(loop, replica);
+        this.admission = new AdmissionControl(loop, replica, saveMeter);
         this.requestParser =
                 new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
@@ -114,6 +116,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             scheduledSenders.remove().sendMessages();
         }
         return senderCount + inputs.takeAppendedCount();
+    }
+
+    /** See {@code ReplicaListener.onAppendAck}. */
+    public void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
+        saveMeter.onAppendAck(ack, arrivalNs, ownSyncNs, loop.getNowNs());
     }
 
     /** Returns whether a backup is about to acknowledge an entry. */

@@ -65,11 +65,7 @@ final class RequestProcessor {
         }
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
-        // The replay lacks the ClOrdIDs that were forwarded under an earlier format, or not at all.
-        if (session.hasLostHistory
-                && (!session.hasReplayedDay || Booleans.decode(input.possResend()))
-                && !Requests.isCancel(action)
-                && !isBeforeV4()) {
+        if (mayRepeatLostRequest(session, input)) {
             reason = FixReason.UNVERIFIABLE_RESEND.getCode();
         }
         // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as no new order can follow.
@@ -174,9 +170,20 @@ final class RequestProcessor {
         return input.refusalReason();
     }
 
+    /** Even a complete replay lacks the ClOrdIDs that were forwarded under an earlier format, or not at all. */
+    private boolean mayRepeatLostRequest(SessionState session, FixRequestInputDecoder input) {
+        return session.hasLostHistory
+                && (!session.hasReplayedDay || Booleans.decode(input.possResend()))
+                && !Requests.isCancel(input.request().action())
+                && !isBeforeV4();
+    }
+
     private void onNewOrder(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         // Storing a busy order would make refusing it nearly as expensive as accepting it. Without a key none is found.
-        if (reason == FixReason.BUSY.getCode() || key == ClOrdIdSet.NO_KEY) {
+        // An unverified ClOrdID may belong to an open order.
+        if (reason == FixReason.BUSY.getCode()
+                || reason == FixReason.UNVERIFIABLE_RESEND.getCode()
+                || key == ClOrdIdSet.NO_KEY) {
             sendReject(session, input, null, reason);
             return;
         }
@@ -271,6 +278,8 @@ final class RequestProcessor {
             outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
             outbox.setOrder(order);
             outbox.sendOrderMessage(session);
+        } else if (order == null && mayRepeatLostRequest(session, input)) {
+            sendReject(session, input, null, FixReason.UNVERIFIABLE_RESEND.getCode());
         } else {
             sendReject(session, input, order, FixReason.DUPLICATE_CL_ORD_ID.getCode());
         }

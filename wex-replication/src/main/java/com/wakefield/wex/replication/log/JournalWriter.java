@@ -26,7 +26,9 @@ final class JournalWriter implements AutoCloseable {
     private volatile long writtenPosition;
     private volatile long syncedPosition;
     private volatile boolean running;
+    private volatile long lastSyncDurationNs;
     private long syncingPosition;
+    private long syncStartNs;
 
     /** Without {@code syncBeforeAck}, the event loop writes the entries, and each {@link #start} makes one sync. */
     JournalWriter(
@@ -46,6 +48,10 @@ final class JournalWriter implements AutoCloseable {
 
     long getSyncedPosition() {
         return syncedPosition;
+    }
+
+    long getLastSyncDurationNs() {
+        return lastSyncDurationNs;
     }
 
     boolean isRunning() {
@@ -105,12 +111,14 @@ final class JournalWriter implements AutoCloseable {
 
     private void syncEntries() {
         syncingPosition = writtenPosition;
+        syncStartNs = loop.getClock().getMonotonicNs();
         files.sync(syncedPosition, syncingPosition);
         worker.execute(completionTask);
     }
 
     /** The event loop starts the thread again for an entry that it appends just after the comparison. */
     private void completeSync() {
+        lastSyncDurationNs = loop.getClock().getMonotonicNs() - syncStartNs;
         syncedPosition = syncingPosition;
         boolean hasMoreEntries = syncBeforeAck && endPosition > syncingPosition;
         running = hasMoreEntries;
