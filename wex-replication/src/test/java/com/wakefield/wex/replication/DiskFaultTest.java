@@ -10,6 +10,7 @@ import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import java.time.Duration;
+import org.agrona.collections.LongHashSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +98,29 @@ class DiskFaultTest {
             backup.losePower();
 
             assertThat(backup.readInputIds(LogKind.JOURNAL)).hasSize(6);
+        }
+    }
+
+    @Test
+    void shouldStopWhenASnapshotGetsTheSyncErrorOfTheCurrentSegment() {
+        try (TestReplicaSet replicaSet = new TestReplicaSet(1, true, 1_000)) {
+            TestReplica backup = replicaSet.getBackups().get(0);
+            Replica<?> replica = backup.getReplica();
+            LongHashSet syncedPositions = new LongHashSet();
+            // The journal's thread syncs each end position once, so only a snapshot's sync fails.
+            backup.getDisk()
+                    .setFailingSyncs(name -> name.equals("journal-0000000000000000.log")
+                            && !syncedPositions.add(replica.getEndPosition()));
+
+            for (int count = 0; count < 5; count++) {
+                replicaSet.saveInputs(1);
+                replicaSet.finishBackgroundWork();
+            }
+
+            assertThat(backup.getFailure()).hasMessageContaining("another thread's sync of journal-");
+            backup.getDisk().setFailingSyncs(name -> false);
+            backup.start();
+            replicaSet.assertConvergence();
         }
     }
 

@@ -112,7 +112,7 @@ final class JournalWriter implements AutoCloseable {
     private void syncEntries() {
         syncingPosition = writtenPosition;
         syncStartNs = loop.getClock().getMonotonicNs();
-        files.sync(syncedPosition, syncingPosition);
+        files.syncAppended(syncedPosition, syncingPosition);
         worker.execute(completionTask);
     }
 

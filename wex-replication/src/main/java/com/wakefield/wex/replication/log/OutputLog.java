@@ -84,7 +84,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         long startPosition = syncStartPosition;
         long endPosition = getWrittenPosition();
         syncStartPosition = endPosition;
-        writeWorker.execute(() -> writeFiles.sync(startPosition, endPosition), onComplete);
+        writeWorker.execute(() -> writeFiles.syncAppended(startPosition, endPosition), onComplete);
     }
 
     /** Starts a background write if one is due. */

@@ -37,6 +37,7 @@ final class SegmentDirectory {
     private final int segmentLength;
     private final AtomicLong compressedEndPosition;
     private final AtomicLong transitionCount;
+    private final AtomicLong failedSyncEndPosition;
     private final Object creationLock;
     private final Object decompressionLock;
     private final CurrentSegment currentSegment;
@@ -49,6 +50,7 @@ final class SegmentDirectory {
         this.segmentLength = sizes.segmentLength();
         this.compressedEndPosition = new AtomicLong();
         this.transitionCount = new AtomicLong();
+        this.failedSyncEndPosition = new AtomicLong();
         this.creationLock = new Object();
         this.decompressionLock = new Object();
         this.currentSegment = new CurrentSegment(disk);
@@ -62,6 +64,7 @@ final class SegmentDirectory {
         this.segmentLength = directory.segmentLength;
         this.compressedEndPosition = directory.compressedEndPosition;
         this.transitionCount = directory.transitionCount;
+        this.failedSyncEndPosition = directory.failedSyncEndPosition;
         this.creationLock = directory.creationLock;
         this.decompressionLock = directory.decompressionLock;
         this.currentSegment = directory.currentSegment;
@@ -203,6 +206,15 @@ final class SegmentDirectory {
     void recordTransition(long segmentPosition) {
         compressedEndPosition.accumulateAndGet(segmentPosition + segmentLength, Math::max);
         transitionCount.incrementAndGet();
+    }
+
+    void recordFailedSync(long segmentPosition) {
+        failedSyncEndPosition.accumulateAndGet(segmentPosition + segmentLength, Math::max);
+    }
+
+    /** Returns the end of the last segment of which a sync has failed in this process, or 0. */
+    long getFailedSyncEndPosition() {
+        return failedSyncEndPosition.get();
     }
 
     /** Opens the compressed form of a segment, or returns null if no file with an intact index exists. */

@@ -6,6 +6,8 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
 import org.agrona.CloseHelper;
@@ -105,7 +107,12 @@ public final class SegmentFiles implements AutoCloseable {
                 openRawFile(position);
             }
             if (rawFile != null) {
-                rawFile.sync();
+                try {
+                    rawFile.sync();
+                } catch (UncheckedIOException e) {
+                    directory.recordFailedSync(position);
+                    throw e;
+                }
                 lastSegmentPosition = position;
             } else if (startPosition < endPosition && directory.isMissing(position)) {
                 throw new DataDeletedException(directory.getDisk(), directory.getRawName(position));
@@ -117,6 +124,19 @@ public final class SegmentFiles implements AutoCloseable {
         if (skippedSegment || lastSegmentPosition != linkedSegmentPosition) {
             directory.getDisk().syncDirectory();
             linkedSegmentPosition = lastSegmentPosition;
+        }
+    }
+
+    /**
+     * Like {@link #sync}, but also throws if another thread's sync of these segments has failed. That sync may have
+     * consumed the error for the appended bytes, which no later sync writes.
+     */
+    void syncAppended(long startPosition, long endPosition) {
+        sync(startPosition, endPosition);
+        long failedEndPosition = directory.getFailedSyncEndPosition();
+        if (startPosition < failedEndPosition) {
+            throw new UncheckedIOException(new IOException("Input/output error in another thread's sync of "
+                    + directory.getRawName(failedEndPosition - 1) + " in " + directory.getDisk()));
         }
     }
 
