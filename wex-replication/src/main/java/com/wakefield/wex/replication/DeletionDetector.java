@@ -33,7 +33,7 @@ final class DeletionDetector {
             checking = true;
             // Without a primary to fetch them from, the set may need the entries that a read error has hidden.
             boolean retriesRead = state.isRecovering()
-                    && storage.getJournal().wasShortenedByReadError()
+                    && storage.getJournal().findReadError().isPresent()
                     && peerSet.findPrimary() == null;
             long endPosition = storage.getJournal().getEndPosition();
             storage.getFailures()

@@ -277,28 +277,32 @@ final class Election {
         if (statuses.stream().anyMatch(status -> status.journalEnd().isAfter(ownEnd))) {
             return false;
         }
+        JournalEnd reachedEnd = storage.getReachedEnd(state.isRecovering());
         long damagedCount = Stream.concat(
-                        Stream.of(storage.getReachedEnd(state.isRecovering())),
-                        statuses.stream().map(Peer.Status::syncedEnd))
+                        Stream.of(reachedEnd), statuses.stream().map(Peer.Status::syncedEnd))
                 .filter(syncedEnd -> syncedEnd.isAfter(ownEnd))
                 .count();
         long savedPosition = statuses.stream()
                 .mapToLong(Peer.Status::recordedSavedPosition)
                 .reduce(storage.getRecordedSavedPosition(), Math::max);
-        boolean hasReadError = storage.getJournal().wasShortenedByReadError()
+        boolean hasReadError = reachedEnd.equals(Storage.UNKNOWN_END)
                 || statuses.stream().anyMatch(status -> status.syncedEnd().equals(Storage.UNKNOWN_END));
         if (hasReadError) {
             // The other copy of a hidden entry may have been on a disk that is now empty or old.
             if (!reportedLostEntries) {
                 reportedLostEntries = true;
                 LOG.error(
-                        "cannot elect a primary while a read error hides a part of one replica's journal; repair its disk or archive");
+                        "cannot elect a primary while a read error hides a part of a journal; repair the disk or archive of the replica that has logged 'the journal is unreadable'");
             }
             return false;
         }
         if (ownEnd.position() == 0 && savedPosition > 0) {
             stopIfJournalsStayEmpty();
             return false;
+        }
+        // An emptied directory has no record of its end, so it may have held the other copy of a damaged entry.
+        if (damagedCount == 1 && statuses.stream().anyMatch(Peer.Status::wasEmptied)) {
+            damagedCount++;
         }
         boolean mayHaveLostEntries = damagedCount >= 2 || savedPosition > ownEnd.position();
         if (mayHaveLostEntries && !reportedLostEntries) {

@@ -27,7 +27,12 @@ final class Peer {
             JournalEnd journalEnd,
             JournalEnd syncedEnd,
             long appliedPosition,
-            long recordedSavedPosition) {}
+            long recordedSavedPosition) {
+        /** Returns whether the peer has served on this day, and has lost its whole data directory since. */
+        boolean wasEmptied() {
+            return syncedEnd.position() == 0 && journalEnd.position() == 0 && recordedSavedPosition > 0;
+        }
+    }
 
     private final int index;
     private final ReplicaOptions options;

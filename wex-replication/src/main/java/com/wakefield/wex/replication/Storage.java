@@ -22,7 +22,11 @@ import org.slf4j.LoggerFactory;
 
 /** A replica's data: the journal, the state machine and output log that are derived from it, and their snapshots. */
 final class Storage<S extends StateMachine> implements AutoCloseable {
+    /** The reached end of a journal with an unreadable file, which may be intact. */
     static final JournalEnd UNKNOWN_END = new JournalEnd(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /** The reached end of a journal with a bad sector. It is after every real end. */
+    private static final JournalEnd DAMAGED_END = new JournalEnd(Long.MAX_VALUE, 0);
 
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
@@ -85,7 +89,10 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
      * Returns how far the journal once reached. After a read error, that has no bound while the replica is recovering.
      */
     JournalEnd getReachedEnd(boolean recovering) {
-        return recovering && journal.wasShortenedByReadError() ? UNKNOWN_END : syncer.getSyncedEnd();
+        if (recovering && journal.findReadError().isPresent()) {
+            return journal.findReadError().orElseThrow().isBadSector() ? DAMAGED_END : UNKNOWN_END;
+        }
+        return syncer.getSyncedEnd();
     }
 
     JournalSyncer getSyncer() {

@@ -107,6 +107,66 @@ class DamagedFileTest {
         replicaSet.assertConvergence();
     }
 
+    @Test
+    void shouldWinAColdElectionAfterRepairingAReadError() {
+        backup.crash();
+        disk.setFailingReads(name -> name.matches("journal-.*log"));
+        backup.start();
+        replicaSet.waitUntil(() -> backup.getReplica() != null);
+        disk.setFailingReads(name -> false);
+        replicaSet.assertConvergence();
+        replicaSet
+                .waitForPrimary()
+                .getReplica()
+                .startHandover(replicaSet.getReplicas().indexOf(backup));
+        replicaSet.waitUntil(backup::isPrimary);
+        List<TestReplica> peers = replicaSet.getBackups();
+
+        peers.forEach(TestReplica::crash);
+        backup.getReplica().sealEntry();
+        replicaSet.finishBackgroundWork();
+        peers.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldRepairAnUnreadablePageAtAColdStart() {
+        replicaSet.getReplicas().forEach(TestReplica::losePower);
+        disk.makePageUnreadable(backup.listFiles("journal-.*log").get(0), SegmentHeader.LENGTH);
+
+        replicaSet.getReplicas().forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldElectNoPrimaryWhenOneCopyOfASavedEntryIsDamagedAndTheOtherWiped(boolean isUnreadable) {
+        TestReplica source = replicaSet.waitForPrimary();
+        TestReplica wiped = replicaSet.getBackups().get(1);
+        long fileOffset =
+                SegmentHeader.LENGTH + source.getReplica().getEndPosition() % TestReplicaSet.LOG_SIZES.segmentLength();
+        String name = source.listFiles("journal-.*log").get(0);
+        backup.crash();
+        replicaSet.saveInputs(1);
+        replicaSet.finishBackgroundWork();
+        source.losePower();
+        wiped.losePower();
+        wiped.getDisk().wipe();
+        source.getDisk().delete(SavedEndRecord.FILE_NAME);
+        if (isUnreadable) {
+            source.getDisk().makePageUnreadable(name, fileOffset);
+        } else {
+            source.getDisk().flipBit(name, fileOffset, 0);
+        }
+
+        replicaSet.getReplicas().forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicaSet.getReplicas()).noneMatch(TestReplica::isServing);
+    }
+
     @ParameterizedTest
     @CsvSource({"epoch, true", "synced-end, true", "saved-end, true", "synced-end, false", "saved-end, false"})
     void shouldRepairAValueFileThatHasGrown(String name, boolean restarts) {

@@ -30,7 +30,7 @@ public final class Journal extends CachedLog {
     private JournalIndex index;
     private int openPayloadLength;
     private long lastTimestampNs;
-    private Optional<String> readError = Optional.empty();
+    private Optional<ReadError> readError = Optional.empty();
 
     /**
      * Opens the journal, extending {@code index} with the intact entries on disk that follow it.
@@ -60,7 +60,7 @@ public final class Journal extends CachedLog {
             }
         } catch (UncheckedIOException e) {
             LOG.warn("the journal is unreadable from position {}: {}", index.getEndPosition(), e.getMessage());
-            readError = Optional.of(String.valueOf(e.getMessage()));
+            readError = Optional.of(ReadError.classifyError(e, getDirectory(), index.getEndPosition()));
         }
         resetEndPosition(index.getEndPosition());
         rewriteEntries(durablePosition);
@@ -82,9 +82,9 @@ public final class Journal extends CachedLog {
                 "the journal entry at position " + position + " is damaged; restarting repairs it");
     }
 
-    /** Returns whether entries may follow those that were readable when this journal was opened. */
-    public boolean wasShortenedByReadError() {
-        return readError.isPresent();
+    /** Returns the error, if any, after which entries may follow those that were readable at the start. */
+    public Optional<ReadError> findReadError() {
+        return readError;
     }
 
     /**
@@ -92,10 +92,10 @@ public final class Journal extends CachedLog {
      */
     public void retryFailedRead(long endPosition) {
         try (SegmentFiles files = openFiles()) {
-            new RecordBuffer(RecordBuffer.BATCH_LENGTH).load(files, endPosition, Long.MAX_VALUE);
+            ReadError.repeatRead(files, endPosition);
         }
-        throw new DataDeletedException(
-                "the journal was loaded only up to an error that has ended: " + readError.orElseThrow());
+        throw new DataDeletedException("the journal was loaded only up to an error that has ended: "
+                + readError.orElseThrow().message());
     }
 
     public JournalIndex getIndex() {

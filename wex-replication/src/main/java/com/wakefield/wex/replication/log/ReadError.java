@@ -1,0 +1,61 @@
+package com.wakefield.wex.replication.log;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The I/O error at which the loading of a journal ended.
+ *
+ * @param isBadSector whether the error repeats in local files that are otherwise readable. That is damage, whereas an
+ *     unreadable file or archive can return intact
+ */
+public record ReadError(String message, boolean isBadSector) {
+    static ReadError classifyError(UncheckedIOException error, SegmentDirectory directory, long position) {
+        boolean hasReadableFiles = LongStream.iterate(
+                        directory.getSegmentPosition(position),
+                        segmentPosition -> segmentPosition < position + LogRecord.MAX_LENGTH,
+                        segmentPosition -> segmentPosition + directory.getSegmentLength())
+                .allMatch(segmentPosition -> isLocalAndReadable(directory, segmentPosition));
+        return new ReadError(String.valueOf(error.getMessage()), hasReadableFiles && !canRead(directory, position));
+    }
+
+    /** Throws if the records at {@code position} are unreadable. */
+    static void repeatRead(SegmentFiles files, long position) {
+        new RecordBuffer(RecordBuffer.BATCH_LENGTH).load(files, position, Long.MAX_VALUE);
+    }
+
+    private static boolean canRead(SegmentDirectory directory, long position) {
+        try (SegmentFiles files = new SegmentFiles(directory)) {
+            repeatRead(files, position);
+            return true;
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
+    private static boolean isLocalAndReadable(SegmentDirectory directory, long segmentPosition) {
+        Disk disk = directory.getDisk();
+        String compressedName = directory.getCompressedName(segmentPosition);
+        try {
+            return (!directory.mayBeCompressed(segmentPosition) || disk.exists(compressedName))
+                    && Stream.of(directory.getRawName(segmentPosition), compressedName)
+                            .allMatch(name -> disk.openReadOnly(name)
+                                    .map(ReadError::hasReadablePage)
+                                    .orElse(true));
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
+    private static boolean hasReadablePage(DiskFile file) {
+        try (file) {
+            return file.tryRead(ByteBuffer.allocate(1), 0)
+                    || file.tryRead(ByteBuffer.allocate(1), Math.max(0, file.getSize() - 1));
+        }
+    }
+}
