@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A trading session with blocking methods, which prints the reports that follow its login. */
 final class ConsoleSession implements SessionListener, AutoCloseable {
-    /** Fills follow an order's answer with no end marker, so a command waits for this much silence. */
+    /** Fills follow an order's answer with no end marker, so a command waits this long for each next one. */
     private static final long LINGER_NS = MILLISECONDS.toNanos(100);
 
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(10);
@@ -49,6 +49,9 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     /** By partition, the last report that preceded this command. */
     private final long[] lastEarlierSequences;
 
+    /** By partition, the last report that preceded the latest login. */
+    private final long[] replayEndSequences;
+
     private final Duration timeout;
     private final ReportPrinter printer;
     private final TradingSession session;
@@ -57,12 +60,15 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private long requestId;
     private boolean mayBeResent;
     private boolean hasEffect;
+    private long answerTimestampNs;
     private @Nullable ReportDecoder refusal;
+    private @Nullable String terminationCause;
 
     ConsoleSession(ClusterConfig config, Account account, Duration timeout, ReportPrinter printer) {
         this.partitionCount = config.getPartitionCount();
         IntStream.range(0, partitionCount).forEach(unconfirmedPartitions::add);
         this.lastEarlierSequences = new long[partitionCount];
+        this.replayEndSequences = new long[partitionCount];
         this.timeout = timeout;
         this.printer = printer;
         List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
@@ -93,6 +99,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     @Override
     public void onStreamOpened(StreamOpenedDecoder stream) {
+        replayEndSequences[stream.partition()] = stream.lastReportSequence();
         if (unconfirmedPartitions.remove(stream.partition())) {
             lastEarlierSequences[stream.partition()] = stream.lastReportSequence();
         }
@@ -100,8 +107,13 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     @Override
     public void onReport(ReportDecoder report) {
-        lastProgressNs = loop.getClock().getMonotonicNs();
         boolean isAnswer = requestId != 0 && report.requestId() == requestId;
+        if (isAnswer) {
+            answerTimestampNs = report.timestampNs();
+        }
+        if (isProgress(report)) {
+            lastProgressNs = loop.getClock().getMonotonicNs();
+        }
         int rank = REFUSALS.indexOf(report.reportType());
         if (isAnswer && rank >= 0) {
             if (refusal == null || rank > REFUSALS.indexOf(refusal.reportType())) {
@@ -120,6 +132,11 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     }
 
     @Override
+    public void onTerminate(String cause) {
+        terminationCause = cause;
+    }
+
+    @Override
     public void close() {
         session.close();
         loop.close();
@@ -130,6 +147,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         waitUntil(
                 () -> unconfirmedPartitions.size() < partitionCount,
                 "no request was sent: no partition answered the login");
+        checkNotTerminated();
         requestId = session.getNextRequestId();
         request.accept(session);
         waitUntil(this::isOutcomeKnown, "the request may still take effect, but got no answer");
@@ -142,6 +160,20 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         boolean needsReplay =
                 mayBeResent && !hasEffect && refusal != null && refusal.reportType() == ReportType.UNAVAILABLE;
         return session.getUnansweredCount() == 0 && (!needsReplay || session.isCaughtUp());
+    }
+
+    /** The fills of resting orders may never end, so they must not extend a timeout. */
+    private boolean isProgress(ReportDecoder report) {
+        return report.timestampNs() == answerTimestampNs
+                || report.reason() == Reason.MASS_CANCEL
+                || report.reportSequence() <= replayEndSequences[report.partition()];
+    }
+
+    private void checkNotTerminated() {
+        if (terminationCause != null) {
+            throw new IllegalStateException(
+                    terminationCause + (isOutcomeKnown() ? "" : "; the request may have taken effect"));
+        }
     }
 
     private void throwRefusal(ReportDecoder report) {
@@ -157,7 +189,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     }
 
     private void runLoopUntil(BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) {
+        while (!condition.getAsBoolean() && terminationCause == null) {
             loop.runOnce(MAX_WAIT_NS);
             printer.flush();
         }
@@ -166,6 +198,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private void waitUntil(BooleanSupplier condition, String failure) {
         runLoopUntil(() -> condition.getAsBoolean() || loop.getNowNs() - lastProgressNs > timeout.toNanos());
         if (!condition.getAsBoolean()) {
+            checkNotTerminated();
             throw new IllegalStateException(failure + " within " + timeout.toSeconds() + " s" + disconnectDetail
                     + (unconfirmedPartitions.isEmpty()
                             ? ""

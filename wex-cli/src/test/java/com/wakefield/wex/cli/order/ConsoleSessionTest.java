@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -17,6 +18,8 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
+import com.wakefield.wex.protocol.codec.LoginRejectReason;
+import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -96,6 +99,31 @@ class ConsoleSessionTest {
         }
     }
 
+    @Test
+    void shouldFinishWhileAnotherOrderKeepsFilling() {
+        try (ConsoleSession console = connect(() -> 0, (connection, requestId) -> {
+            sendReport(connection, ReportType.ACCEPTED, requestId);
+            gatewayLoop
+                    .createTimer(() -> sendReport(connection, ReportType.FILLED, 0))
+                    .scheduleRepeating(MILLISECONDS.toNanos(1));
+            gatewayLoop.createTimer(() -> stopped = true).schedule(SECONDS.toNanos(20));
+        })) {
+            console.sendAndWait(ConsoleSessionTest::enterOrder);
+        }
+
+        assertThat(stopped).as("the fills have ended").isFalse();
+    }
+
+    @Test
+    void shouldSucceedIfAnotherLoginFollowsTheAnswer() {
+        try (ConsoleSession console = connect(() -> 0, (connection, requestId) -> {
+            sendReport(connection, ReportType.ACCEPTED, requestId);
+            connection.append(new LoginRejectedEncoder()).reason(LoginRejectReason.SUPERSEDED);
+        })) {
+            assertThat(console.trySendAndWait(ConsoleSessionTest::enterOrder)).isTrue();
+        }
+    }
+
     private static void enterOrder(TradingSession session) {
         session.enter(1, ACME, Side.BUY, 100, 100_000, TimeInForce.DAY);
     }
@@ -143,6 +171,7 @@ class ConsoleSessionTest {
                 .reportType(type)
                 .session(account.session())
                 .reportSequence(type == ReportType.UNAVAILABLE ? 0 : ++reportSequence)
+                .timestampNs(reportSequence)
                 .requestId(requestId);
     }
 
