@@ -106,7 +106,7 @@
     <field name="highestSentOrderId" id="2" type="OptionalInt64" sinceVersion="2"
       description="Of a cancel or mass cancel: no order ID up to this one takes effect after it."/>
     <field name="firstLoginNumber" id="3" type="OptionalInt32" sinceVersion="2"
-      description="Of a mass cancel: the login on which it was first sent."/>
+      description="Of a mass cancel: the login on which it was first sent. Negated if that had the same clientId."/>
     <field name="queuedUs" id="4" type="OptionalUint16" sinceVersion="2"
       description="How long the request has already waited, as in a FIX gateway. It counts toward the 5 ms limit."/>
   </sbe:message>

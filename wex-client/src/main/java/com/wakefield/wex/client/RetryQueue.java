@@ -188,7 +188,8 @@ final class RetryQueue {
                 // No order can follow the last ID, and one that has this ID is covered only as an earlier login's.
                 massCancel.firstLoginNumber = request.orderId() == Long.MAX_VALUE ? Integer.MAX_VALUE : loginNumber;
             }
-            encoder.firstLoginNumber(massCancel.firstLoginNumber);
+            // The sign says that the login had this clientId.
+            encoder.firstLoginNumber(-massCancel.firstLoginNumber);
         }
     }
 

@@ -199,10 +199,9 @@ final class SessionRoute {
             return;
         }
         massCancelInput.putBytes(0, input.buffer(), offset, Requests.INPUT_FRAME_LENGTH);
-        if (input.firstLoginNumber() != 0) {
-            // The login on which the client first sent it may have had a number that was stale in this
-            // partition.
-            massCancelEncoder.firstLoginNumber(Math.max(input.firstLoginNumber(), clientFirstLoginNumber));
+        if (input.firstLoginNumber() < 0) {
+            // This client first sent it on a login whose number may have been stale in this partition.
+            massCancelEncoder.firstLoginNumber(Math.max(-input.firstLoginNumber(), clientFirstLoginNumber));
         }
         lastLinkSequence = partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
     }

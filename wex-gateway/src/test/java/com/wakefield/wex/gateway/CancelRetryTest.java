@@ -10,7 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.gateway.TestMember.Received;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.RawConnection;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +65,34 @@ class CancelRetryTest {
 
         assertThat(sellAndCountShares(ACME)).isZero();
         assertThat(sellAndCountShares(ZETA)).isEqualTo(7);
+    }
+
+    @Test
+    void shouldKeepLaterOrdersWhenAnotherClientRetriesAMassCancel() {
+        var massCancel = Frames.encode(
+                new OrderRequestEncoder(),
+                message -> message.firstLoginNumber(1)
+                        .request()
+                        .requestId(1)
+                        .action(Action.MASS_CANCEL)
+                        .orderId(1));
+        RawConnection firstRun = logInWithNewClientId(1);
+        firstRun.send(massCancel);
+        firstRun.send(Frames.encode(
+                new OrderRequestEncoder(),
+                message -> message.request()
+                        .requestId(2)
+                        .action(Action.ENTER)
+                        .orderId(2)
+                        .symbol(ACME)
+                        .side(Side.BUY)
+                        .quantity(7)
+                        .price(TEN_DOLLARS)));
+        exchange.runForMs(50);
+
+        logInWithNewClientId(2).send(massCancel);
+
+        assertThat(sellAndCountShares(ACME)).isEqualTo(7);
     }
 
     @Test
@@ -115,6 +148,17 @@ class CancelRetryTest {
         exchange.waitForAnswers(member);
         assertThat(member.getReportTypes()).containsExactly(ACCEPTED);
         member.getProcess().crash();
+    }
+
+    private RawConnection logInWithNewClientId(int loginNumber) {
+        RawConnection connection = exchange.authenticate(1);
+        connection.send(Frames.encode(
+                new LoginEncoder(),
+                login -> login.tradingDay(TestExchange.TRADING_DAY)
+                        .loginNumber(loginNumber)
+                        .clientId(loginNumber)));
+        exchange.runForMs(50);
+        return connection;
     }
 
     private TestMember restartMember() {
