@@ -104,6 +104,13 @@
   <!-- The payload has two bits per partition, least significant first: this gateway reaches it; one that it asks does. -->
   <sbe:message name="ReachabilityReply" id="65" sinceVersion="2" description="Whose primaries the gateway reaches."/>
 
+  <sbe:message name="ClockStep" id="66" sinceVersion="3"
+    description="From a replica, before a session's first report since the journal's timestamps went backward.">
+    <field name="stepPosition" id="1" type="int64" description="Of the last entry up to that report whose timestamp did."/>
+    <field name="reportSequence" id="2" type="int64"/>
+    <field name="session" id="3" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="ReportsSkipped" id="68" sinceVersion="3"
     description="From a replica: until the session's next SessionStatus, live reports may be missing.">
     <field name="session" id="1" type="int32"/>

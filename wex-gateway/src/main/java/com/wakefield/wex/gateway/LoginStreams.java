@@ -46,7 +46,9 @@ final class LoginStreams {
         List<Integer> sessions = member.getReadableSessions();
         if (sessions.size() > 1 && sessions.contains(session)) {
             added.setMergerInput(mergers.computeIfAbsent(
-                            partition, unused -> new ReportMerger(loop, output, sessions.size() * partitionCount))
+                            partition,
+                            unused -> new ReportMerger(
+                                    loop, output, member.getMergeBudget(), sessions.size() * partitionCount))
                     .addInput(this::resumeStreams));
         }
         streams.add(new RoutedStream(partition.getReportRouter(), added));
@@ -103,5 +105,6 @@ final class LoginStreams {
     void close() {
         streams.forEach(routed -> routed.router().removeStream(routed.stream()));
         streams.clear();
+        mergers.values().forEach(ReportMerger::close);
     }
 }

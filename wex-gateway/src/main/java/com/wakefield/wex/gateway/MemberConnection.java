@@ -87,6 +87,10 @@ final class MemberConnection implements ConnectionHandler {
         return connections.getMover();
     }
 
+    MergeBudget getMergeBudget() {
+        return connections.getMergeBudget();
+    }
+
     List<Integer> getReadableSessions() {
         return readableSessions;
     }

@@ -24,6 +24,7 @@ final class MemberConnections {
 
     private final long maxTotalBufferedBytes;
     private final MemberMover mover;
+    private final MergeBudget mergeBudget = new MergeBudget();
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
 
@@ -37,6 +38,10 @@ final class MemberConnections {
 
     MemberMover getMover() {
         return mover;
+    }
+
+    MergeBudget getMergeBudget() {
+        return mergeBudget;
     }
 
     int getCount() {

@@ -9,6 +9,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ForwardLinkEncoder;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
@@ -206,6 +207,8 @@ final class ReplicaLink implements ConnectionHandler {
                 listener.getReportRouter()
                         .onReportsSkipped(
                                 this, frame.decode(new ReportsSkippedDecoder()).session());
+            case ClockStepDecoder.TEMPLATE_ID ->
+                listener.getReportRouter().onClockStep(frame.decode(new ClockStepDecoder()));
             case StallStatusDecoder.TEMPLATE_ID -> {
                 stalled = Booleans.decode(frame.decode(new StallStatusDecoder()).stalled());
                 listener.onStallChange();

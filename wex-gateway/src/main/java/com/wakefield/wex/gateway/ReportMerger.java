@@ -1,6 +1,7 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
@@ -11,7 +12,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +22,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges a drop copy's streams of one partition, so that each symbol's events leave in their order. Each session is
  * replayed by itself, so a report waits until no other stream can still get an earlier one. That holds for a stream
- * that has a report with a later timestamp, or that has all the reports of a link which has announced this one.
+ * that has a report with a later time, or that has all the reports of a link which has announced this one.
  */
 final class ReportMerger {
     /** For all streams of a login together. */
-    private static final int MAX_HELD_COUNT = 1024;
+    private static final int INITIAL_TOTAL_CAPACITY = 1024;
 
     private static final int MIN_STREAM_CAPACITY = 256;
+
+    /** Two of a replica's largest batches, so that one can be merged while the next is on its way. */
+    private static final int MAX_STREAM_CAPACITY = 8192;
+
     private static final int HEAP_BYTES_PER_REPORT = 256;
 
     /** Per iteration of the event loop, in which the orders of other members age. */
@@ -42,14 +49,15 @@ final class ReportMerger {
     };
 
     /** The first report of the first input in this order is usually due, if any is. */
-    private static final Comparator<Input> HEAD_ORDER = Comparator.comparingLong(
-                    (Input input) -> input.reports.getFirst().timestampNs)
+    private static final Comparator<Input> HEAD_ORDER = Comparator.comparing(
+                    (Input input) -> input.reports.getFirst().time)
             .thenComparingLong(input -> input.reports.getFirst().symbolSequence);
 
     private final MemberOutput output;
     private final Timer releaseTimer;
     private final PriorityQueue<Input> uncheckedInputs = new PriorityQueue<>(HEAD_ORDER);
-    private final int streamCapacity;
+    private final MergeBudget budget;
+    private final int initialCapacity;
     private final List<Input> inputs = new ArrayList<>();
     private final TreeSet<HeldReport> heldEvents = new TreeSet<>(SYMBOL_ORDER);
     private final ReportDecoder decoder = new ReportDecoder();
@@ -60,10 +68,22 @@ final class ReportMerger {
             Frame frame,
             @Nullable Runnable announcement,
             long reportSequence,
-            long timestampNs,
+            JournalTime time,
             long symbol,
             long symbolSequence,
             int liquidity) {}
+
+    /** Never decreases along a journal. {@code stepPosition} is as in {@code ClockStep}, or 0. */
+    private record JournalTime(long stepPosition, long timestampNs) implements Comparable<JournalTime> {
+        private static final JournalTime EARLIEST = new JournalTime(0, Long.MIN_VALUE);
+
+        @Override
+        public int compareTo(JournalTime other) {
+            return stepPosition == other.stepPosition
+                    ? Long.compare(timestampNs, other.timestampNs)
+                    : Long.compare(stepPosition, other.stepPosition);
+        }
+    }
 
     /** What one connection to a replica has said about one session. */
     private static final class LinkProgress {
@@ -73,10 +93,11 @@ final class ReportMerger {
     }
 
     /** {@code streamCount} counts the login's streams in all partitions. */
-    ReportMerger(EventLoop loop, MemberOutput output, int streamCount) {
+    ReportMerger(EventLoop loop, MemberOutput output, MergeBudget budget, int streamCount) {
         this.releaseTimer = loop.createTimer(this::releaseReports);
         this.output = output;
-        this.streamCapacity = Math.max(MIN_STREAM_CAPACITY, MAX_HELD_COUNT / streamCount);
+        this.budget = budget;
+        this.initialCapacity = Math.max(MIN_STREAM_CAPACITY, INITIAL_TOTAL_CAPACITY / streamCount);
     }
 
     /** {@code onCapacityAvailable} runs when a stream that had no capacity has some again. */
@@ -84,6 +105,11 @@ final class ReportMerger {
         Input input = new Input(onCapacityAvailable);
         inputs.add(input);
         return input;
+    }
+
+    void close() {
+        inputs.forEach(Input::resetCapacity);
+        inputs.clear();
     }
 
     private void releaseReports() {
@@ -98,9 +124,12 @@ final class ReportMerger {
             // Any delay above 0 ends in a later iteration.
             releaseTimer.schedule(1);
         }
+        if (!output.hasCapacity()) {
+            inputs.forEach(Input::resetCapacity);
+        }
         for (Input input : inputs) {
             if (input.full
-                    && (input.reports.size() <= streamCapacity / 2 || (!hasDueReports && isFurthestBehind(input)))) {
+                    && (input.reports.size() <= input.capacity / 2 || (!hasDueReports && isFurthestBehind(input)))) {
                 input.full = false;
                 input.onCapacityAvailable.run();
             }
@@ -126,6 +155,10 @@ final class ReportMerger {
                 count++;
                 if (!input.reports.isEmpty()) {
                     uncheckedInputs.add(input);
+                } else if (input.isBehind()) {
+                    input.growCapacity();
+                } else {
+                    input.resetCapacity();
                 }
             }
         }
@@ -142,7 +175,7 @@ final class ReportMerger {
         }
         for (Input other : inputs) {
             if (other != owner
-                    && other.getNewestTimestampNs() <= report.timestampNs
+                    && other.getNewestTime().compareTo(report.time) <= 0
                     && !hasAllBefore(other, owner, report)) {
                 return false;
             }
@@ -168,8 +201,7 @@ final class ReportMerger {
      */
     private boolean isFurthestBehind(Input input) {
         for (Input other : inputs) {
-            if (other.receivedSequence < other.announcedSequence
-                    && other.getNewestTimestampNs() < input.getNewestTimestampNs()) {
+            if (other.isBehind() && other.getNewestTime().compareTo(input.getNewestTime()) < 0) {
                 return false;
             }
         }
@@ -189,10 +221,12 @@ final class ReportMerger {
         private final Runnable onCapacityAvailable;
         private final ArrayDeque<HeldReport> reports = new ArrayDeque<>();
         private final Map<Connection, LinkProgress> links = new LinkedHashMap<>();
+        private final NavigableMap<Long, Long> stepPositionsBySequence = new TreeMap<>();
         /** Negative until the stream is open. */
         private long receivedSequence = -1;
 
         private long announcedSequence;
+        private int capacity = initialCapacity;
         private boolean full;
 
         private Input(Runnable onCapacityAvailable) {
@@ -204,7 +238,7 @@ final class ReportMerger {
         }
 
         int getMaxBatchSize() {
-            return Math.max(1, streamCapacity - reports.size());
+            return Math.max(1, capacity - reports.size());
         }
 
         long getHeldBytes() {
@@ -227,7 +261,7 @@ final class ReportMerger {
                     new Frame().wrap(copy, 0),
                     announcement,
                     decoder.reportSequence(),
-                    decoder.timestampNs(),
+                    new JournalTime(getStepPosition(decoder.reportSequence()), decoder.timestampNs()),
                     decoder.symbol(),
                     symbolSequence,
                     decoder.liquidityRaw());
@@ -236,7 +270,7 @@ final class ReportMerger {
                 heldEvents.add(report);
             }
             receivedSequence = report.reportSequence;
-            full = reports.size() >= streamCapacity && (hasDueReports || !isFurthestBehind(this));
+            full = reports.size() >= capacity && (hasDueReports || !isFurthestBehind(this));
         }
 
         /** {@code link} has sent report {@code lastSequence}, or a status that names it as the last. */
@@ -250,8 +284,26 @@ final class ReportMerger {
             }
         }
 
+        void onClockStep(ClockStepDecoder step) {
+            stepPositionsBySequence.put(step.reportSequence(), step.stepPosition());
+        }
+
         void onReportsSkipped(Connection link) {
             getProgress(link).gapless = false;
+        }
+
+        private boolean isBehind() {
+            return receivedSequence < announcedSequence;
+        }
+
+        /** A stream that runs empty during its replay holds too few reports for the round trip of a request. */
+        private void growCapacity() {
+            capacity += budget.acquireCapacity(Math.min(capacity, MAX_STREAM_CAPACITY - capacity));
+        }
+
+        private void resetCapacity() {
+            budget.releaseCapacity(capacity - initialCapacity);
+            capacity = initialCapacity;
         }
 
         private LinkProgress getProgress(Connection link) {
@@ -261,8 +313,13 @@ final class ReportMerger {
             return links.computeIfAbsent(link, unused -> new LinkProgress());
         }
 
-        private long getNewestTimestampNs() {
-            return reports.isEmpty() ? Long.MIN_VALUE : reports.getLast().timestampNs;
+        private long getStepPosition(long reportSequence) {
+            Map.Entry<Long, Long> step = stepPositionsBySequence.floorEntry(reportSequence);
+            return step == null ? 0 : step.getValue();
+        }
+
+        private JournalTime getNewestTime() {
+            return reports.isEmpty() ? JournalTime.EARLIEST : reports.getLast().time;
         }
     }
 }

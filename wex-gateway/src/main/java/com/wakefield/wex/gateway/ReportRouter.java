@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
@@ -131,6 +132,15 @@ final class ReportRouter {
                 if (!isDone) {
                     requestReplays(source, subscription);
                 }
+            }
+        }
+    }
+
+    void onClockStep(ClockStepDecoder step) {
+        Subscription subscription = subscriptionsBySession.get(step.session());
+        if (subscription != null) {
+            for (ReportStream stream : subscription.streams) {
+                stream.onClockStep(step);
             }
         }
     }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -111,6 +112,12 @@ final class ReportStream {
     void onLinkProgress(Connection link, long lastSequence, boolean isStatus) {
         if (mergerInput != null) {
             mergerInput.onLinkProgress(link, lastSequence, isStatus);
+        }
+    }
+
+    void onClockStep(ClockStepDecoder step) {
+        if (mergerInput != null) {
+            mergerInput.onClockStep(step);
         }
     }
 

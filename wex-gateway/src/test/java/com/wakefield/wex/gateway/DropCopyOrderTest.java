@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.SessionOptions;
@@ -10,6 +12,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions 1 and 2 belong to one member, and trade with each other in one symbol. */
 class DropCopyOrderTest {
@@ -85,6 +90,49 @@ class DropCopyOrderTest {
         }
         trade(2_000);
 
+        verifyOrder();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldReplayInOrderAcrossABackwardStepOfTheClock(boolean isSubscribed) {
+        SimulatedLink dropCopyLink = exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getGateway(1).host(), "drop-copy");
+        if (isSubscribed) {
+            logInDropCopy();
+            dropCopyLink.setBlocked(true);
+        }
+        trade(7_000);
+        for (TestMember trader : traders) {
+            for (int count = 1; count <= 10_000; count++) {
+                trader.enter(++orderId, TestExchange.ACME, Side.BUY, 1);
+                exchange.runForMs(count % 50 == 0 ? 1 : 0);
+            }
+            exchange.getProcess(exchange.getPrimary(0)).getHost().adjustWallClock(-SECONDS.toNanos(60));
+        }
+        trade(1_000);
+
+        dropCopyLink.setBlocked(false);
+        if (!isSubscribed) {
+            logInDropCopy();
+        }
+
+        verifyOrder();
+    }
+
+    @Test
+    void shouldCatchUpWithLiveReportsOverSlowLinks() {
+        for (NodeConfig replica : exchange.getReplicas(0)) {
+            exchange.getLink(replica, exchange.getGateway(1)).setLatencyNs(MILLISECONDS.toNanos(20));
+        }
+        exchange.runForMs(2_000);
+        trade(5_000);
+
+        logInDropCopy();
+        trade(15_000);
+
+        assertThat(symbolSequences).size().as("events up to 100 ms ago").isGreaterThan(4 * 19_000);
         verifyOrder();
     }
 

@@ -36,6 +36,9 @@ final class PartitionState implements StateMachine {
         /** A login of {@code session} has been accepted or refused. */
         void onLogin(int session);
 
+        /** Precedes the report that {@code step} names. */
+        default void onClockStep(int session, ClockSteps.Step step) {}
+
         void onEntryStart();
 
         void onEntryEnd();
@@ -47,6 +50,7 @@ final class PartitionState implements StateMachine {
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
     private final AuditTrail auditTrail = new AuditTrail();
     private final ClientLogins clientLogins = new ClientLogins();
+    private final ClockSteps clockSteps = new ClockSteps();
     private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
@@ -79,6 +83,10 @@ final class PartitionState implements StateMachine {
         return clientLogins;
     }
 
+    ClockSteps getClockSteps() {
+        return clockSteps;
+    }
+
     void setListener(@Nullable Listener listener) {
         this.listener = listener;
     }
@@ -108,6 +116,7 @@ final class PartitionState implements StateMachine {
         }
         output = entryOutput;
         entryCrc.reset();
+        clockSteps.onEntry(entry);
         matcher.applyEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
         if (listener != null) {
@@ -138,6 +147,7 @@ final class PartitionState implements StateMachine {
         openBlocks.writeTo(snapshot);
         auditTrail.writeTo(snapshot);
         clientLogins.writeTo(snapshot);
+        clockSteps.writeTo(snapshot);
         getEngine().writeSnapshot(snapshot);
     }
 
@@ -156,6 +166,7 @@ final class PartitionState implements StateMachine {
         auditTrail.readFrom(snapshot);
         if (version >= CLIENT_LOGINS_SNAPSHOT_VERSION) {
             clientLogins.readFrom(snapshot);
+            clockSteps.readFrom(snapshot);
         }
         getEngine().readSnapshot(snapshot);
     }
@@ -210,7 +221,11 @@ final class PartitionState implements StateMachine {
             if (openBlocks.addReport(session, report)) {
                 getReports(session).addSealedBlock(openBlocks.sealBlock(session, requireNonNull(output)));
             }
+            ClockSteps.Step step = clockSteps.recordReport(report);
             if (listener != null) {
+                if (step != null) {
+                    listener.onClockStep(session, step);
+                }
                 listener.onReport(report);
             }
         }

@@ -5,6 +5,7 @@ import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
+import com.wakefield.wex.protocol.codec.ClockStepEncoder;
 import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -51,6 +52,14 @@ final class ReportSender {
         }
     }
 
+    void sendClockStep(int session, ClockSteps.Step step) {
+        connection
+                .append(new ClockStepEncoder())
+                .session(session)
+                .stepPosition(step.stepPosition())
+                .reportSequence(step.reportSequence());
+    }
+
     void sendStatus(int session, boolean endsReplay) {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         sendNewSymbols(engine);
@@ -74,6 +83,7 @@ final class ReportSender {
     void requestReplay(int session, long nextReportSequence, int maxReportCount) {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         boolean isCurrent = nextReportSequence > engine.getLastReportSequence(session);
+        replica.getStateMachine().getClockSteps().getSteps(session).forEach(step -> sendClockStep(session, step));
         // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
         sendStatus(session, isCurrent);
         if (!isCurrent) {

@@ -40,6 +40,13 @@ final class ReportSubscriptions implements PartitionState.Listener {
     }
 
     @Override
+    public void onClockStep(int session, ClockSteps.Step step) {
+        for (ReportSender sender : sendersBySession.get(session)) {
+            sender.sendClockStep(session, step);
+        }
+    }
+
+    @Override
     public void onLogin(int session) {
         for (ReportSender sender : sendersBySession.get(session)) {
             sender.sendStatus(session, false);
