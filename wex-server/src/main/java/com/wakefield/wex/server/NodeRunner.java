@@ -65,6 +65,9 @@ final class NodeRunner {
 
     private boolean hasEnded;
 
+    /** Set by a {@code wex admin replace} that took this node for down while it was starting. */
+    private boolean hasNewGeneration;
+
     NodeRunner(ConfigVersion version, NodeConfig nodeConfig, Optional<ReplicaOptions> recoveredAs) {
         this.recoveredAs = recoveredAs;
         this.version = version;
@@ -120,7 +123,7 @@ final class NodeRunner {
 
         boolean hasLostData = false;
         try {
-            loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded, spinNs);
+            loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded || hasNewGeneration, spinNs);
             long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
             loop.runUntil(() -> !hasEnded || node.hasFinishedDay() || loop.getNowNs() >= deadlineNs, spinNs);
         } catch (DataDeletedException | RebuildRequiredException e) {
@@ -235,6 +238,9 @@ final class NodeRunner {
         version = newVersion;
         hasEnded = !newVersion.config().day().equals(startConfig.day())
                 || findSameNode(newVersion, nodeConfig).isEmpty();
+        hasNewGeneration = findSameNode(newVersion, nodeConfig)
+                .filter(same -> same.generation() > nodeConfig.generation())
+                .isPresent();
         // The first call changes nothing, but links this code before trading, when that would take milliseconds.
         if (!hasEnded) {
             redirectMovedNodes(loop.getRedirects(), oldVersion.config(), newVersion.config());

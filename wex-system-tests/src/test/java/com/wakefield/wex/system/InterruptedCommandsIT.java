@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.admin.ConfigOperations;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +185,32 @@ class InterruptedCommandsIT extends SystemTestBase {
         runAdmin("halt " + String.join(" ", symbols));
 
         assertThat(runAdmin("audit").split("\\s+")).containsSubsequence(symbols.toArray(String[]::new));
+    }
+
+    @Test
+    void shouldGiveAReplacementTheGenerationOfARepeatThatOverlappedItsStart() {
+        startCluster(1);
+        Predicate<JsonNode> isReplacement = hasField("name", "replica-0-1");
+        JsonNode pid = findNodes(isReplacement).get(0).get("pid");
+        try (AdminClient client = createClient()) {
+            client.publishConfig(draft -> draft.clusterFile()
+                            .withNodes(draft.getNodes().stream()
+                                    .map(node -> new NodeConfig(
+                                            node.name(),
+                                            node.kind(),
+                                            node.host(),
+                                            node.ports(),
+                                            node.partition(),
+                                            node.tier(),
+                                            node.name().equals("replica-0-1") ? 2 : 1))
+                                    .toList())
+                            .write(draft.path().resolve(ClusterFile.NAME)))
+                    .requireComplete();
+        }
+
+        runAdmin("restart replica-0-0 --timeout 300 --start-timeout 120");
+
+        waitForNodes(1, isReplacement.and(hasField("ready", true)).and(hasField("pid", pid)));
     }
 
     @Test
