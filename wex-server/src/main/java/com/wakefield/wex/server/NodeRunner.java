@@ -10,6 +10,7 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
@@ -57,7 +58,8 @@ final class NodeRunner {
     private final Path dataDirectory;
     private final CpuPlan cpuPlan;
     private final long spinNs;
-    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final SystemPlatform platform = new SystemPlatform();
+    private final EventLoop loop = new EventLoop(platform);
     private final WorkerFence fence = new WorkerFence();
 
     /** Changes only on the node's event loop. */
@@ -107,6 +109,10 @@ final class NodeRunner {
         SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
+        Optional<PortWatchdog> watchdog = nodeConfig.kind() == NodeKind.FIX_GATEWAY
+                ? PortWatchdog.tryStart(loop, nodeConfig.getEndpoint(Service.FIX))
+                : Optional.empty();
+        watchdog.ifPresent(platform::setListenerObserver);
         // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
         if (cpuPlan.spinNs() > 0) {
             CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> warmUp(monitor, matcherExecutor));
@@ -141,6 +147,7 @@ final class NodeRunner {
 
         admin.detachLoop();
 
+        watchdog.ifPresent(PortWatchdog::close);
         httpServices.close();
         fence.closeNode(CLOSE_TIMEOUT, loop, node, matcherExecutor);
         affinity.close();

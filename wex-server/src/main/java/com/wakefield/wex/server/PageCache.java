@@ -1,15 +1,11 @@
 package com.wakefield.wex.server;
 
-import com.sun.jna.FunctionMapper;
-import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.wakefield.wex.transport.system.PageCacheControl;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Locale;
-import java.util.Map;
 import org.agrona.UnsafeApi;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,20 +24,8 @@ final class PageCache implements PageCacheControl {
     private final long channelDescriptorOffset;
     private final long descriptorNumberOffset;
 
-    private interface CLibrary extends Library {
-        int open(String path, int flags);
-
-        int posixFadvise(int descriptor, long offset, long length, int advice);
-
-        int syncFileRange(int descriptor, long offset, long length, int flags);
-
-        int close(int descriptor);
-    }
-
     private PageCache() throws ReflectiveOperationException {
-        FunctionMapper snakeCase =
-                (unused, method) -> method.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT);
-        library = Native.load("c", CLibrary.class, Map.of(Library.OPTION_FUNCTION_MAPPER, snakeCase));
+        library = CLibrary.loadLibrary();
         channelDescriptorOffset = UnsafeApi.objectFieldOffset(
                 Class.forName("sun.nio.ch.FileChannelImpl").getDeclaredField("fd"));
         descriptorNumberOffset = UnsafeApi.objectFieldOffset(FileDescriptor.class.getDeclaredField("fd"));

@@ -12,6 +12,9 @@ import com.paritytrading.philadelphia.FIXVersion;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.testsupport.ExpectedFailure;
@@ -162,6 +165,34 @@ class FixIT extends SystemTestBase {
         }
     }
 
+    @Test
+    void shouldMoveQuickFixPastAFrozenNodeThatServesAgainWhenItResumes() throws IOException, ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        Account account = findAccount("fix-1");
+        List<Endpoint> endpoints = loadConfig().getFixEndpoints(account);
+        NodeConfig firstNode = loadConfig().getNodes(NodeKind.FIX_GATEWAY).stream()
+                .filter(node -> node.getEndpoint(Service.FIX).equals(endpoints.get(0)))
+                .findFirst()
+                .orElseThrow();
+        List<JsonNode> frozenNodes = findNodes(hasField("name", firstNode.name()));
+        List<Long> pids = findPids();
+
+        sendSignal("STOP", frozenNodes);
+        try (QuickFixMember member = QuickFixMember.startEngine(workingDirectory, account, endpoints)) {
+            WexProcess.waitUntil(
+                    "a Logon or five attempts", () -> member.isLoggedOn() || member.getSentLogonCount() > 5);
+            assertThat(member.isLoggedOn()).isTrue();
+        }
+        sendSignal("CONT", frozenNodes);
+
+        try (QuickFixMember member =
+                new QuickFixMember(workingDirectory, account, Collections.nCopies(3, endpoints.get(0)))) {
+            sendBidAndWait(member, "resumed", ExecType.NEW);
+        }
+        assertThat(findPids()).isEqualTo(pids);
+    }
+
+    /** As when a container is frozen, with the node's watchdog in it. */
     @Test
     @ExpectedFailure(bug = 2, message = "logons that have timed out")
     void shouldLogOnWithQuickFixWhileItsFirstEndpointIsFrozen() throws IOException, ConfigError {

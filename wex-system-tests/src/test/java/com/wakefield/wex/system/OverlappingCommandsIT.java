@@ -200,6 +200,10 @@ class OverlappingCommandsIT extends SystemTestBase {
     }
 
     private void repeatCommand(Invocation failure) {
+        if (failure.arguments.equals("publish-config")) {
+            // That command refuses an outdated copy.
+            runWex("admin status --dir " + failure.directory);
+        }
         WexProcess repeat = startRepeat(failure);
         if (failure.arguments.startsWith("replace") && repeat.waitForExit() != 0) {
             // An earlier attempt has started the replacement.

@@ -36,6 +36,7 @@ final class NioListener implements Network.Listener {
     private final Consumer<Socket> acceptor;
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
+    private final ListenerObserver observer;
     private final DescriptorBudget.Share descriptors = DescriptorBudget.PROCESS.createShare();
 
     NioListener(
@@ -43,11 +44,13 @@ final class NioListener implements Network.Listener {
             Queue<Runnable> pacedTasks,
             Endpoint requestedEndpoint,
             InetAddress address,
+            ListenerObserver observer,
             Consumer<Socket> acceptor)
             throws IOException {
         this.selector = selector;
         this.pacedTasks = pacedTasks;
         this.acceptor = acceptor;
+        this.observer = observer;
         this.channel = ServerSocketChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true)
@@ -59,6 +62,7 @@ final class NioListener implements Network.Listener {
             throw e;
         }
         this.endpoint = new Endpoint(requestedEndpoint.host(), channel.socket().getLocalPort());
+        observer.onListen(endpoint, channel, BACKLOG);
     }
 
     @Override
@@ -68,6 +72,7 @@ final class NioListener implements Network.Listener {
 
     @Override
     public void close() {
+        observer.onClose(channel);
         CloseHelper.quietClose(channel);
     }
 

@@ -36,6 +36,8 @@ final class NioNetwork implements Network {
     private final List<NioListener> listeners = new ArrayList<>();
     private final DescriptorBudget.Share outgoingDescriptors = DescriptorBudget.PROCESS.createShare();
 
+    private ListenerObserver listenerObserver = ListenerObserver.NONE;
+
     NioNetwork(HostResolver resolver) {
         this.resolver = resolver;
         try {
@@ -49,7 +51,7 @@ final class NioNetwork implements Network {
     public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
         try {
             InetAddress address = resolver.resolveHost(endpoint.host()).join();
-            NioListener listener = new NioListener(selector, pacedTasks, endpoint, address, acceptor);
+            NioListener listener = new NioListener(selector, pacedTasks, endpoint, address, listenerObserver, acceptor);
             listeners.add(listener);
             return listener;
         } catch (CompletionException e) {
@@ -108,6 +110,10 @@ final class NioNetwork implements Network {
     @Override
     public void wakeUp() {
         selector.wakeup();
+    }
+
+    void setListenerObserver(ListenerObserver observer) {
+        listenerObserver = observer;
     }
 
     void close() {

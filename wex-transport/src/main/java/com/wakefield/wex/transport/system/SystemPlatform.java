@@ -32,6 +32,11 @@ public final class SystemPlatform implements Platform {
         network = networkDecorator.apply(nioNetwork);
     }
 
+    /** Sets the observer of the listeners that open from now on. */
+    public void setListenerObserver(ListenerObserver observer) {
+        nioNetwork.setListenerObserver(observer);
+    }
+
     @Override
     public Clock getClock() {
         return clock;
