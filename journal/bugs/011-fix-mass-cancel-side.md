@@ -9,10 +9,13 @@ Status: fixed.
 **Cause.** Partitions have no mass cancel of one side.
 
 **Fix.** The shard cancels each covered order, unanswered ones included, and reports when all have closed. An order belongs to the first
-such request, so repeats add no work. An index by symbol and side is built only for sessions that use it.
+such request, so repeats add no work. Bug 282 bounds the work of one input.
 
 **Test.** `SideMassCancelTest`.
 
-**Cost.** One native cancel per order, all in one input: in one run on a loaded host, 100,000 delayed another member's reply by 1.4 s. One
-difference from other mass cancels remains: a covered order can trade until its own cancel is sequenced, though never after the
-OrderMassCancelReport. Removing it needs a Side in the matcher's mass cancel.
+**Cost.** One native cancel per order. So a covered order can trade until its own cancel is sequenced, though never after the
+OrderMassCancelReport, nor with a later order of its session.
+
+That breaks no released promise. "A covered order never trades" in the matching rules is about the orders that a native mass cancel covers,
+from its position in a partition's journal. The FIX guide of fbfc45e says of a Side only that it is refused, and then all those orders kept
+trading. A Side in the matcher was not built: it knows no short sales, and bounded steps would need an order list per session, symbol and side.

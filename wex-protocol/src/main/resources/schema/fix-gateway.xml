@@ -71,6 +71,8 @@
     <field name="statedFlags" id="13" type="OptionalUint8" sinceVersion="2"
       description="The bits of the request's flags for which the message has a field."/>
     <field name="targetOrderId" id="14" type="OptionalInt64" sinceVersion="3" description="The OrderID of a cancel."/>
+    <field name="precedesReplay" id="15" type="BooleanType" sinceVersion="3"
+      description="The journal may lack the session's earlier reports from the partition of the request's symbol."/>
   </sbe:message>
 
   <sbe:message name="FixReportInput" id="205" description="The payload is a Report frame.">

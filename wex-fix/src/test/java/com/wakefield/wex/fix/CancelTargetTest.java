@@ -65,6 +65,20 @@ class CancelTargetTest {
     }
 
     @Test
+    void shouldCancelBehindTheLastRefusedReplaceAfterManyOfAnotherOrder() {
+        member.enterOrder("11=A");
+        member.enterOrder("11=B");
+        for (int index = 0; index < 1_300; index++) {
+            member.sendOrder("35=G|41=" + (index == 10 ? "A" : "B") + "|11=replace-" + index);
+            member.expectMessage(index < 8 ? "150=5" : "35=9|5002=104");
+        }
+
+        member.send("35=F|11=cancel|41=replace-10");
+
+        member.expectMessage("150=4|41=A");
+    }
+
+    @Test
     void shouldNotFindTheOrderOfAnotherSessionByItsOrderId() {
         member.enterOrder("11=A");
         TestInitiator other = exchange.logOn("fix-2");

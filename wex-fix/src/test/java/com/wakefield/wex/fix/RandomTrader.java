@@ -48,6 +48,7 @@ final class RandomTrader {
         String terms = "|38=" + random.nextInt(1, 200) + "|44=10.0" + random.nextInt(4);
         String request = switch (orders.isEmpty() ? -1 : random.nextInt(20)) {
             case 0 -> "35=q|530=7" + clOrdId;
+            case 10 -> "35=q|530=7|54=" + random.nextInt(1, 3) + clOrdId;
             case 1, 2 -> pickRecent(requests);
             case 3, 4, 5, 6 -> pickRecent(orders).replace("|11=", "|41=") + "|35=F" + clOrdId;
             case 7, 8, 9 -> pickRecent(orders).replace("|11=", "|41=") + "|35=G" + clOrdId + terms;
@@ -107,6 +108,14 @@ final class RandomTrader {
                 .filteredOn(request -> request.contains("35=F"))
                 .noneMatch(cancel -> firstClOrdIdsByOpenOrderId.containsValue(
                         FixText.parseFields(cancel).get(FIX44Tags.OrigClOrdID)));
+        List<String> distinctRequests = requests.stream().distinct().toList();
+        for (String order : orders) {
+            Map<Integer, String> fields = FixText.parseFields(order);
+            if (firstClOrdIdsByOpenOrderId.containsValue(getClOrdId(fields))) {
+                assertThat(distinctRequests.subList(distinctRequests.indexOf(order), distinctRequests.size()))
+                        .noneMatch(later -> later.startsWith("35=q|530=7|54=" + fields.get(FIX44Tags.Side)));
+            }
+        }
     }
 
     /** Leaves out the unsolicited reports: fills, and the orders of a mass cancel. */

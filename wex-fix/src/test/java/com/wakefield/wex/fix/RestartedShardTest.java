@@ -77,6 +77,16 @@ class RestartedShardTest {
     }
 
     @Test
+    void shouldRefuseAPossibleDuplicateWhoseOrigSendingTimeIsCurrent() {
+        member.enterOrder("11=A");
+        restartShardAndReadEvents(1);
+
+        member.resend(member.nextSeqNum, TestInitiator.formatOrder("11=A"));
+
+        member.expectMessage("150=8|5002=101|39=0");
+    }
+
+    @Test
     void shouldLearnTheClOrdIdsThatADropCopyReadsFirst() {
         member.enterOrder("11=A");
         exchange.restartFixShardWithEmptyDisks();

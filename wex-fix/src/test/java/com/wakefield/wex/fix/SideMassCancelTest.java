@@ -2,8 +2,10 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +102,64 @@ class SideMassCancelTest {
         member.expectMessage("35=r|11=B|531=1|533=0");
         member.expectSilence();
         assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isZero();
+    }
+
+    @Test
+    void shouldLimitTheUnansweredCancelsWithoutWaitingForAnotherPartition() {
+        int orderCount = 5_000;
+        for (int index = 0; index < 2 * orderCount; index++) {
+            member.enterOrder("11=" + index + (index % 2 == 0 ? "" : "|55=ZETA"));
+        }
+        List<SimulatedProcess> replicas =
+                exchange.getProcesses(exchange.getConfig().getReplicas(1));
+        replicas.forEach(SimulatedProcess::pause);
+
+        member.send("35=q|11=A|530=7|54=1");
+
+        IntStream.rangeClosed(0, orderCount).forEach(index -> member.expectMessage("150=4|55=ACME|54=1"));
+        AtomicInteger cancelCount = new AtomicInteger();
+        exchange.getFixState("fix-1").forEachPendingRequest((request, loginNumber) -> cancelCount.incrementAndGet());
+        assertThat(cancelCount).as("unanswered cancels").hasValueBetween(1, 1_024);
+        // This order would overtake cancels that are not sent yet.
+        member.sendOrder("11=B|55=ZETA|54=2");
+        member.expectMessage("150=8|11=B|5002=100");
+        member.enterOrder("11=C");
+
+        exchange.getConfig().getFixGateways(0).forEach(exchange::killAndRestart);
+        exchange.runForMs(1_000);
+        member.reconnect();
+        member.sendLogon("");
+        member.expectMessage("35=A");
+        replicas.forEach(SimulatedProcess::resume);
+        IntStream.rangeClosed(0, orderCount).forEach(index -> member.expectMessage("150=4|55=ZETA|54=1"));
+        member.expectMessage("35=r|11=A|533=" + (2 * orderCount + 2));
+        // Input that follows a backlog counts as old for up to 250 ms.
+        exchange.runForMs(300);
+        member.enterOrder("11=D|55=ZETA");
+    }
+
+    @Test
+    void shouldNotLetALaterOrderTradeWithACoveredOne() {
+        int orderCount = 2_000;
+        IntStream.range(0, orderCount).forEach(index -> member.enterOrder("11=" + index));
+
+        member.send("35=q|11=A|530=1|55=ACME|54=1");
+        member.sendOrder("11=B|54=2");
+
+        assertThat(IntStream.range(0, orderCount + 2).mapToObj(index -> member.expectMessage("35=8|14=0")))
+                .filteredOn(report -> report.get(FIX44Tags.ExecType).equals("4"))
+                .hasSize(orderCount + 1);
+        member.expectMessage("35=r|533=" + (orderCount + 1));
+    }
+
+    @Test
+    void shouldAnswerWhileAnotherPartitionHasBeenDownSinceTheFirstLogon() {
+        exchange.getProcesses(exchange.getConfig().getReplicas(1)).forEach(SimulatedProcess::crash);
+        TestInitiator other = exchange.logOn("fix-2");
+
+        other.send("35=q|11=A|530=1|55=ACME|54=1");
+
+        other.expectMessage("35=r|531=1|533=0");
     }
 
     @Test

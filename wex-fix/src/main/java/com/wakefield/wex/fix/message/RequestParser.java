@@ -22,11 +22,9 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a member's application message, which the {@link MessageValidator} has accepted, into a journal input. A value
@@ -80,11 +78,12 @@ public final class RequestParser {
      * Returns a FixRequestInput frame, which is valid until the next call.
      *
      * @param refusedTag the result of the validation
-     * @param admission maps the symbol of an order or replace to the reason to refuse it if it is valid, or to null
+     * @param busy whether to refuse the request as busy if it is valid
+     * @param isReplayed tests whether the journal has the session's earlier reports for a symbol
      * @param logonTimeMs the SendingTime of the session's Logon
      */
     public DirectBuffer parse(
-            Fields fields, int session, int refusedTag, LongFunction<@Nullable FixReason> admission, long logonTimeMs) {
+            Fields fields, int session, int refusedTag, boolean busy, LongPredicate isReplayed, long logonTimeMs) {
         char msgType = fields.getMsgType();
         frame.setMemory(Frame.HEADER_LENGTH, FixRequestInputEncoder.BLOCK_LENGTH, (byte) 0);
         input.msgType((byte) msgType)
@@ -95,7 +94,9 @@ public final class RequestParser {
             return frame;
         }
         boolean possResend = fields.isSet(FIX44Tags.PossResend);
-        input.putClOrdId(readIdentifier(fields, FIX44Tags.ClOrdID), 0).possResend(Booleans.encode(possResend));
+        input.putClOrdId(readIdentifier(fields, FIX44Tags.ClOrdID), 0)
+                .possResend(Booleans.encode(possResend))
+                .refusalReason(busy ? FixReason.BUSY.getCode() : 0);
         if (refusedTag != MessageValidator.NO_REFUSED_TAG) {
             refuseAsUnsupported(refusedTag);
         }
@@ -116,15 +117,10 @@ public final class RequestParser {
         }
         if (!isOrder(msgType)) {
             input.memberTimeMs(fields.getEpochMilli(FIX44Tags.SendingTime));
-            return frame;
-        }
-        if (possResend) {
+        } else if (possResend) {
             input.memberTimeMs(readCreationTimeMs(fields, logonTimeMs));
         }
-        FixReason refusal = admission.apply(parsed.request().symbol());
-        if (refusal != null && parsed.refusalReason() == 0) {
-            input.refusalReason(refusal.getCode());
-        }
+        input.precedesReplay(Booleans.encode(!isReplayed.test(parsed.request().symbol())));
         return frame;
     }
 

@@ -12,6 +12,7 @@ import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
@@ -55,7 +56,7 @@ final class NativeLink implements ConnectionHandler {
     /** A drop copy may replay a whole day, behind which orders must not queue. */
     private static final int MAX_DROP_COPY_BACKLOG_BYTES = 64 * 1024;
 
-    /** A mass cancel with a Side sends one cancel for each order at once. */
+    /** A login sends all unanswered cancels at once. */
     private static final ConnectionOptions OPTIONS =
             new ConnectionOptions(32 * 1024, 512 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
 
@@ -131,7 +132,9 @@ final class NativeLink implements ConnectionHandler {
             return true;
         }
         int partition = server.getDirectory().findPartition(symbol);
-        return partition == FixDirectory.NO_PARTITION ? isReady() : replayedPartitions.get(partition);
+        return partition == FixDirectory.NO_PARTITION
+                ? symbol != Symbols.ALL && isReady()
+                : replayedPartitions.get(partition);
     }
 
     /** Ends any current login and requests the number for the next one. */

@@ -8,15 +8,14 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.message.Fields;
-import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +36,7 @@ final class SessionProtocol {
     private final Heartbeats heartbeats;
     private final DeliveryProbe deliveryProbe;
     private final Timer readTimer;
+    private final LongPredicate isReplayed;
     private final InboundGap gap = new InboundGap();
     private final InboundQueue queue = new InboundQueue();
     /** The latest SendingTime of a message that has revealed a gap. */
@@ -60,6 +60,7 @@ final class SessionProtocol {
         this.heartbeats = new Heartbeats(loop, session, sender, this::logOut);
         this.deliveryProbe = new DeliveryProbe(server, session, sender);
         this.readTimer = loop.createTimer(this::updateReading);
+        this.isReplayed = session.getLink()::knowsEarlierRequests;
         session.attach(this);
     }
 
@@ -274,27 +275,12 @@ final class SessionProtocol {
         if (server.getLimits().exceedsMemoryShare(account.session())) {
             session.restrictToCancels();
         }
-        DirectBuffer input = server.getRequestParser()
-                .parse(
-                        fields,
-                        account.session(),
-                        refusedTag,
-                        symbol -> findRefusal(fields, msgSeqNum, symbol),
-                        logonTimeMs);
+        boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
+        server.getCounters().localBusyCount += busy ? 1 : 0;
+        DirectBuffer input =
+                server.getRequestParser().parse(fields, account.session(), refusedTag, busy, isReplayed, logonTimeMs);
         server.getInputs().appendInput(input);
         server.getAdmission().onRequestAppended(arrivalNs);
-    }
-
-    private @Nullable FixReason findRefusal(Fields order, long msgSeqNum, long symbol) {
-        // Busy would say that no earlier copy has taken effect.
-        if (!session.getLink().knowsEarlierRequests(symbol)) {
-            return FixReason.UNVERIFIABLE_RESEND;
-        }
-        if (refusesOrder(order, msgSeqNum)) {
-            server.getCounters().localBusyCount++;
-            return FixReason.BUSY;
-        }
-        return null;
     }
 
     private boolean refusesOrder(Fields fields, long msgSeqNum) {

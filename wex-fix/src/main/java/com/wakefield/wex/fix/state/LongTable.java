@@ -98,11 +98,6 @@ final class LongTable {
         changeKeyCount(page, -1);
     }
 
-    /** Returns an upper bound of the slots that {@link #listSortedKeys} reads. */
-    long getCapacity() {
-        return (long) directory.length * SLOTS_PER_PAGE;
-    }
-
     long[] listSortedKeys() {
         return Arrays.stream(directory)
                 .distinct()

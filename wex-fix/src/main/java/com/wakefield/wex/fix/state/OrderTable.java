@@ -17,7 +17,8 @@ final class OrderTable {
     private static final int NEXT_CLOSED_OFFSET = FIRST_ALIAS_OFFSET + Long.BYTES;
     private static final int ACCEPTANCE_SEQUENCE_OFFSET = NEXT_CLOSED_OFFSET + Long.BYTES;
     private static final int FIRST_KEY_OFFSET = ACCEPTANCE_SEQUENCE_OFFSET + Long.BYTES;
-    private static final int ORDER_LENGTH = FIRST_KEY_OFFSET + Long.BYTES;
+    private static final int SIDE_NODE_OFFSET = FIRST_KEY_OFFSET + Long.BYTES;
+    private static final int ORDER_LENGTH = SIDE_NODE_OFFSET + SideIndex.NODE_LENGTH;
     // An alias is a ClOrdID's key and the address of the order's next alias.
     private static final int NEXT_ALIAS_OFFSET = Long.BYTES;
     private static final int ALIAS_LENGTH = 2 * Long.BYTES;
@@ -28,6 +29,7 @@ final class OrderTable {
     private final LongTable addressesByAlias;
     private final LongTable addressesByOrderId;
     private final FinalStates finalStates;
+    private final SideIndex sideIndex;
     private final Order order = new Order();
     private long oldestClosedAddress;
     private long newestClosedAddress;
@@ -40,6 +42,7 @@ final class OrderTable {
         this.addressesByAlias = LongTable.createMap(arena, hashSeed);
         this.addressesByOrderId = LongTable.createMap(arena, hashSeed);
         this.finalStates = new FinalStates(arena, hashSeed);
+        this.sideIndex = new SideIndex(arena, addressesByFirstOrderId);
     }
 
     /** Adds an order whose other fields are 0. {@code firstOrderId} is 0 for an order that is not forwarded. */
@@ -92,13 +95,13 @@ final class OrderTable {
         return finalStates;
     }
 
-    long[] listFirstOrderIds() {
-        return addressesByFirstOrderId.listSortedKeys();
+    SideIndex getSideIndex() {
+        return sideIndex;
     }
 
-    /** Returns the cost of {@link #listFirstOrderIds}, in slots. */
-    long getCapacity() {
-        return addressesByFirstOrderId.getCapacity();
+    /** Adds {@code open} to the {@link SideIndex} until it closes. */
+    void indexSide(Order open) {
+        sideIndex.addOrder(open, open.getAddress() + SIDE_NODE_OFFSET);
     }
 
     /** Lets {@link #findByOrderId} find {@code accepted}. */
@@ -112,7 +115,7 @@ final class OrderTable {
 
     /** Passes the open orders that {@code partition} accepted after report {@code reportSequence} to {@code action}. */
     void forEachOpenOrderAcceptedAfter(int partition, long reportSequence, Consumer<Order> action) {
-        for (long firstOrderId : listFirstOrderIds()) {
+        for (long firstOrderId : addressesByFirstOrderId.listSortedKeys()) {
             Order found = findByFirstOrderId(firstOrderId);
             if (found != null
                     && found.isOpen()
@@ -125,6 +128,7 @@ final class OrderTable {
 
     /** Adds {@code closedOrder} to the closed orders, unless it is one. Past the limit, the oldest is removed. */
     void retainClosedOrder(Order closedOrder) {
+        sideIndex.removeNode(closedOrder.getAddress() + SIDE_NODE_OFFSET);
         boolean isNewest = closedCount > 0 && closedOrder.getAddress() == newestClosedAddress;
         if (isNewest || arena.getLong(closedOrder.getAddress() + NEXT_CLOSED_OFFSET) != Arena.NULL) {
             return;
@@ -145,6 +149,7 @@ final class OrderTable {
         addressesByAlias.writeTo(output);
         addressesByOrderId.writeTo(output);
         finalStates.writeTo(output);
+        sideIndex.writeTo(output);
         output.writeLong(oldestClosedAddress);
         output.writeLong(newestClosedAddress);
         output.writeInt(closedCount);
@@ -155,6 +160,7 @@ final class OrderTable {
         addressesByAlias.readFrom(input);
         addressesByOrderId.readFrom(input);
         finalStates.readFrom(input);
+        sideIndex.readFrom(input);
         oldestClosedAddress = input.readLong();
         newestClosedAddress = input.readLong();
         closedCount = input.readInt();
@@ -181,6 +187,7 @@ final class OrderTable {
             arena.free(alias, ALIAS_LENGTH);
             alias = nextAlias;
         }
+        sideIndex.removeNode(address + SIDE_NODE_OFFSET);
         arena.free(address, ORDER_LENGTH);
     }
 

@@ -65,7 +65,7 @@ final class ReportProcessor {
         if (pending == null && !session.hasReplayedDay && !session.getIdentity().isDropCopy()) {
             recoverClOrdId(session, report);
         }
-        requests.getSideCancels().answerFinishedRequests(session);
+        requests.getSideCancels().continueRequests(session);
     }
 
     /** {@code report} may answer a request from before a loss of the journal. */
@@ -113,7 +113,7 @@ final class ReportProcessor {
             }
         });
         session.hasReplayedDay = true;
-        requests.getSideCancels().answerFinishedRequests(session);
+        requests.getSideCancels().continueRequests(session);
     }
 
     /** Returns false for a repeat. A login resumes from the applied positions, and a drop copy's may be ahead. */

@@ -65,8 +65,15 @@ final class RequestProcessor {
         }
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
-        if (mayRepeatLostRequest(session, input)) {
+        // Busy would say that no earlier copy has taken effect.
+        if (mayRepeatLostRequest(session, input)
+                || (precedesFirstReplay(input) && (reason == NO_REASON || reason == FixReason.BUSY.getCode()))) {
             reason = FixReason.UNVERIFIABLE_RESEND.getCode();
+        } else if (reason == NO_REASON
+                && !Requests.isCancel(action)
+                && session.unsentCancels.hasSymbol(input.request().symbol())) {
+            // It would overtake a part of a mass cancel.
+            reason = FixReason.BUSY.getCode();
         }
         // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as no new order can follow.
         long key = ClOrdIdSet.NO_KEY;
@@ -172,10 +179,15 @@ final class RequestProcessor {
 
     /** Even a complete replay lacks the ClOrdIDs that were forwarded under an earlier format, or not at all. */
     private boolean mayRepeatLostRequest(SessionState session, FixRequestInputDecoder input) {
-        return session.hasLostHistory
-                && (!session.hasReplayedDay || Booleans.decode(input.possResend()))
-                && !Requests.isCancel(input.request().action())
-                && !isBeforeV4();
+        boolean isUnverified = Booleans.decode(input.possResend())
+                ? session.hasLostHistory || Booleans.decode(input.precedesReplay())
+                : session.hasLostHistory && !session.hasReplayedDay;
+        return isUnverified && !Requests.isCancel(input.request().action()) && !isBeforeV4();
+    }
+
+    private static boolean precedesFirstReplay(FixRequestInputDecoder input) {
+        return Booleans.decode(input.precedesReplay())
+                && !Requests.isCancel(input.request().action());
     }
 
     private void onNewOrder(SessionState session, FixRequestInputDecoder input, long key, short reason) {
@@ -197,6 +209,7 @@ final class RequestProcessor {
             order.update()
                     .status((byte) OrdStatusValues.PendingNew)
                     .leavesQuantity(input.request().quantity());
+            orders.indexSide(order);
             forward(session, input, key, 0, input.request().symbol());
         } else {
             sendReject(session, input, order, reason);
@@ -249,7 +262,9 @@ final class RequestProcessor {
     }
 
     private static void addRefusedClOrdId(SessionState session, DirectBuffer buffer, int offset, Order order) {
-        session.refusedClOrdIds.add(buffer, offset, order.read().firstOrderId(), getUnrecordedAliasLimit(session));
+        if (order.read().firstOrderId() != 0) {
+            session.refusedClOrdIds.add(buffer, offset, order.read().firstOrderId(), getUnrecordedAliasLimit(session));
+        }
     }
 
     private static int getUnrecordedAliasLimit(SessionState session) {

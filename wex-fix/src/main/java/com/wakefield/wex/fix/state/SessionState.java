@@ -21,7 +21,7 @@ public final class SessionState {
     final RefusedClOrdIds refusedClOrdIds;
     final EventIndex events;
     final SideCancels sideCancels;
-    final SideIndex sideIndex = new SideIndex();
+    final UnsentCancels unsentCancels = new UnsentCancels();
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
     /** Up to where a drop copy reads reports that it has already sent, after a recovery or an upgrade. */
@@ -194,6 +194,7 @@ public final class SessionState {
         refusedClOrdIds.writeTo(output);
         events.writeTo(output);
         sideCancels.writeTo(output);
+        unsentCancels.writeTo(output);
     }
 
     void readFrom(DataInput input) throws IOException {
@@ -222,6 +223,7 @@ public final class SessionState {
         refusedClOrdIds.readFrom(input);
         events.readFrom(input);
         sideCancels.readFrom(input);
+        unsentCancels.readFrom(input);
     }
 
     private static void writePositions(StreamPositions source, DataOutput output) throws IOException {

@@ -3,13 +3,26 @@ package com.wakefield.wex.fix.state;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.fix.message.FixReason;
+import com.wakefield.wex.fix.state.UnsentCancels.Batch;
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongArrayQueue;
 
-/** Runs the mass cancels with a Side; see {@link SideCancels}. Each method changes the selected pending request. */
+/**
+ * Runs the mass cancels with a Side; see {@link SideCancels}. Each method changes the selected pending request.
+ *
+ * <p>A window of cancels bounds the work of an input. When an order closes, the next of its batch is canceled, or else
+ * one of the oldest batch. So every batch has a cancel in flight, and a partition that is down stops only its own.
+ */
 final class SideCancelProcessor {
+    private static final int WINDOW_SIZE = 1_024;
+    private static final long NO_BATCH = 0;
+
     private final Outbox outbox;
     private final RequestProcessor requests;
 
@@ -35,44 +48,65 @@ final class SideCancelProcessor {
         }
         long symbol = input.request().symbol();
         long requestId = session.getNextRequestId();
-        long[] firstOrderIds = Arrays.stream(
-                        session.sideIndex.removeOrderIds(session.getOwnOrders(), symbol, input.side(), requestId))
-                .filter(firstOrderId -> needsCancel(session, firstOrderId))
-                .toArray();
-        if (input.refusalReason() != 0 && firstOrderIds.length == 0) {
+        SideIndex index = session.getOwnOrders().getSideIndex();
+        LongArrayList lists = index.detachLists(symbol, input.side());
+        if (input.refusalReason() != 0 && lists.isEmpty()) {
             return false;
         }
         session.pendingRequests.add(input, 0, clOrdIdKey, 0, symbol);
-        session.sideCancels.addRequest(requestId);
-        String clOrdId = input.clOrdId();
-        for (long firstOrderId : firstOrderIds) {
-            cancelOrder(session, requestId, clOrdId, firstOrderId);
+        session.sideCancels.addRequest(requestId).isPartitionReplayed = !Booleans.decode(input.precedesReplay());
+        Queue<Batch> batches = new ArrayDeque<>();
+        lists.forEachLong(list -> {
+            Batch batch = session.unsentCancels.createBatch(requestId, index.getSymbol(list), list);
+            if (cancelNextOrder(session, batch)) {
+                batches.add(batch);
+            }
+        });
+        while (!batches.isEmpty() && session.sideCancels.getOrderCount() < WINDOW_SIZE) {
+            Batch batch = batches.remove();
+            if (cancelNextOrder(session, batch)) {
+                batches.add(batch);
+            }
         }
-        answerFinishedRequests(session);
+        continueRequests(session);
         return true;
     }
 
     /** An order from before the loss of the journal has been replayed. It precedes every request. */
     void onReplayedOrder(SessionState session, long firstOrderId, long symbol, byte side) {
-        session.sideIndex.invalidate();
         for (long requestId : session.sideCancels.getRequestIds()) {
             FixRequestInputDecoder input = requireNonNull(session.pendingRequests.find(requestId));
             if (SideIndex.coversSide(input.side(), side)
                     && (input.request().symbol() == Symbols.ALL
                             || input.request().symbol() == symbol)) {
-                cancelOrder(session, requestId, input.clOrdId(), firstOrderId);
+                cancelOrder(session, requestId, NO_BATCH, firstOrderId, symbol);
                 return;
             }
         }
+        OrderTable orders = session.getOwnOrders();
+        orders.indexSide(requireNonNull(orders.findByFirstOrderId(firstOrderId)));
     }
 
-    void answerFinishedRequests(SessionState session) {
-        if (session.sideCancels.getRequestIds().isEmpty() || session.mayHaveUnknownOrders()) {
+    /** Call this at the end of each input that can close orders. */
+    void continueRequests(SessionState session) {
+        LongArrayQueue batchIds = session.sideCancels.getClosedBatchIds();
+        while (!batchIds.isEmpty()) {
+            Batch batch = session.unsentCancels.findBatch(batchIds.removeLong());
+            if (batch != null) {
+                cancelNextOrder(session, batch);
+            }
+        }
+        answerFinishedRequests(session);
+    }
+
+    private void answerFinishedRequests(SessionState session) {
+        if (session.sideCancels.getRequestIds().isEmpty()) {
             return;
         }
-        for (SideCancels.Progress finished = session.sideCancels.pollFinished();
+        boolean mayHaveUnknownOrders = session.mayHaveUnknownOrders();
+        for (SideCancels.Progress finished = session.sideCancels.pollFinished(mayHaveUnknownOrders);
                 finished != null;
-                finished = session.sideCancels.pollFinished()) {
+                finished = session.sideCancels.pollFinished(mayHaveUnknownOrders)) {
             requests.startMassCancelReport(requireNonNull(session.pendingRequests.find(finished.requestId)))
                     .lastQuantity(finished.canceledCount);
             outbox.sendOrderMessage(session);
@@ -80,15 +114,23 @@ final class SideCancelProcessor {
         }
     }
 
-    private static boolean needsCancel(SessionState session, long firstOrderId) {
-        Order order = session.getOwnOrders().findByFirstOrderId(firstOrderId);
-        return order != null && order.isOpen() && !session.sideCancels.hasOrder(firstOrderId);
+    /** Returns whether {@code batch} has further orders. */
+    private boolean cancelNextOrder(SessionState session, Batch batch) {
+        SideIndex index = session.getOwnOrders().getSideIndex();
+        if (!index.isEmpty(batch.list())) {
+            cancelOrder(session, batch.requestId(), batch.id(), index.removeOldestOrder(batch.list()), batch.symbol());
+        }
+        if (!index.isEmpty(batch.list())) {
+            return true;
+        }
+        index.freeList(batch.list());
+        session.unsentCancels.removeBatch(batch);
+        return false;
     }
 
-    private void cancelOrder(SessionState session, long requestId, String clOrdId, long firstOrderId) {
-        Order order = requireNonNull(session.getOwnOrders().findByFirstOrderId(firstOrderId));
-        session.sideCancels.addOrder(requestId, firstOrderId);
-        requests.forwardOwnCancel(
-                session, Action.CANCEL, clOrdId, firstOrderId, order.read().symbol());
+    private void cancelOrder(SessionState session, long requestId, long batchId, long firstOrderId, long symbol) {
+        session.sideCancels.addOrder(requestId, batchId, firstOrderId);
+        String clOrdId = requireNonNull(session.pendingRequests.find(requestId)).clOrdId();
+        requests.forwardOwnCancel(session, Action.CANCEL, clOrdId, firstOrderId, symbol);
     }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class SideCancels {
     private final Map<Long, Progress> progressByRequestId = new LinkedHashMap<>();
+
+    // The open orders whose cancels have been sent.
     private final LongTable requestIdsByFirstOrderId;
+    private final LongTable batchIdsByFirstOrderId;
+    private int orderCount;
+
+    /** The batch of each such order that the current input has closed. */
+    private final LongArrayQueue closedBatchIds = new LongArrayQueue();
 
     /** The orders of one mass cancel. */
     static final class Progress {
         final long requestId;
         int canceledCount;
+        boolean isPartitionReplayed;
         private int openCount;
 
         private Progress(long requestId) {
@@ -31,6 +40,7 @@ final class SideCancels {
 
     SideCancels(Arena arena, long hashSeed) {
         requestIdsByFirstOrderId = LongTable.createMap(arena, hashSeed);
+        batchIdsByFirstOrderId = LongTable.createMap(arena, hashSeed);
     }
 
     Progress addRequest(long requestId) {
@@ -42,11 +52,17 @@ final class SideCancels {
         return progressByRequestId.keySet();
     }
 
-    boolean hasOrder(long firstOrderId) {
-        return requestIdsByFirstOrderId.contains(firstOrderId);
+    int getOrderCount() {
+        return orderCount;
     }
 
-    void addOrder(long requestId, long firstOrderId) {
+    LongArrayQueue getClosedBatchIds() {
+        return closedBatchIds;
+    }
+
+    void addOrder(long requestId, long batchId, long firstOrderId) {
+        orderCount++;
+        batchIdsByFirstOrderId.put(firstOrderId, batchId);
         requestIdsByFirstOrderId.put(firstOrderId, requestId);
         requireNonNull(progressByRequestId.get(requestId)).openCount++;
     }
@@ -54,6 +70,9 @@ final class SideCancels {
     void onOrderClosed(long firstOrderId, boolean byMassCancel) {
         long requestId = requestIdsByFirstOrderId.get(firstOrderId);
         if (requestId != 0) {
+            orderCount--;
+            closedBatchIds.addLong(batchIdsByFirstOrderId.get(firstOrderId));
+            batchIdsByFirstOrderId.remove(firstOrderId);
             requestIdsByFirstOrderId.remove(firstOrderId);
             Progress progress = requireNonNull(progressByRequestId.get(requestId));
             progress.openCount--;
@@ -63,30 +82,38 @@ final class SideCancels {
 
     /** Removes and returns the oldest mass cancel, if all its orders have closed. */
     @Nullable
-    Progress pollFinished() {
+    Progress pollFinished(boolean mayHaveUnknownOrders) {
         if (progressByRequestId.isEmpty()) {
             return null;
         }
         Progress oldest = progressByRequestId.values().iterator().next();
-        return oldest.openCount == 0 ? progressByRequestId.remove(oldest.requestId) : null;
+        return oldest.openCount == 0 && (oldest.isPartitionReplayed || !mayHaveUnknownOrders)
+                ? progressByRequestId.remove(oldest.requestId)
+                : null;
     }
 
     void writeTo(DataOutput output) throws IOException {
         requestIdsByFirstOrderId.writeTo(output);
+        batchIdsByFirstOrderId.writeTo(output);
+        output.writeInt(orderCount);
         output.writeInt(progressByRequestId.size());
         for (Progress progress : progressByRequestId.values()) {
             output.writeLong(progress.requestId);
             output.writeInt(progress.canceledCount);
             output.writeInt(progress.openCount);
+            output.writeBoolean(progress.isPartitionReplayed);
         }
     }
 
     void readFrom(DataInput input) throws IOException {
         requestIdsByFirstOrderId.readFrom(input);
+        batchIdsByFirstOrderId.readFrom(input);
+        orderCount = input.readInt();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             Progress progress = addRequest(input.readLong());
             progress.canceledCount = input.readInt();
             progress.openCount = input.readInt();
+            progress.isPartitionReplayed = input.readBoolean();
         }
     }
 }

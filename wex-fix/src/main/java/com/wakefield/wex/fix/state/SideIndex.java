@@ -2,33 +2,50 @@ package com.wakefield.wex.fix.state;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.wakefield.wex.protocol.Symbols;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Finds a session's open orders by symbol and side, in amortized constant time per request ID. It is a cache that only
- * a session with such mass cancels fills, so a snapshot leaves it out.
+ * A session's open orders, in one circular list per symbol and side. An order's record contains its node, and a list is
+ * the address of a sentinel node. The lists of one side form a circular list too.
+ *
+ * <pre>
+ * offset  size  field
+ *      0     8  next node, or 0 in an order that is in no list
+ *      8     8  previous node
+ *     16     8  first order ID; in a sentinel, its key
+ *     24    16  in a sentinel, the next and the previous of its side; 0 once it is detached
+ * </pre>
  */
 final class SideIndex {
+    static final int NODE_LENGTH = 3 * Long.BYTES;
+
+    private static final int PREVIOUS_OFFSET = Long.BYTES;
+    private static final int LINKS_LENGTH = 2 * Long.BYTES;
+    private static final int VALUE_OFFSET = LINKS_LENGTH;
+    private static final int SIDE_LINKS_OFFSET = NODE_LENGTH;
+    private static final int SENTINEL_LENGTH = SIDE_LINKS_OFFSET + LINKS_LENGTH;
+
+    /** A symbol is ASCII. Of the other bits, a list's key has the sign bit and one for its side. */
+    private static final long SYMBOL_MASK = 0x7F7F_7F7F_7F7F_7F7FL;
+
     /** A sell from before a loss of the journal, which may be a short sale. */
     private static final char ANY_SELL = '?';
 
     private static final String SIDES =
             "" + SideValues.Buy + SideValues.Sell + SideValues.SellShort + SideValues.SellShortExempt + ANY_SELL;
 
-    private final List<Map<Long, LongArrayList>> orderIdsBySideAndSymbol = Stream.<Map<Long, LongArrayList>>generate(
-                    LinkedHashMap::new)
-            .limit(SIDES.length())
-            .toList();
-    private long nextOrderId;
-    /** From here on, reading the whole table costs less than the IDs since it was last read. */
-    private long rebuildOrderId;
+    private final Arena arena;
+    private final LongTable listsByKey;
+    private final long[] sideSentinels = new long[SIDES.length()];
+
+    /** This uses only the negative keys of {@code listsByKey}. A table of its own would cost each session a page. */
+    SideIndex(Arena arena, LongTable listsByKey) {
+        this.arena = arena;
+        this.listsByKey = listsByKey;
+    }
 
     /**
      * Returns whether a mass cancel with {@code side} covers an order with {@code orderSide}. A short sale is a sell.
@@ -46,45 +63,114 @@ final class SideIndex {
                 : order.read().side();
     }
 
-    /** Call this after adding an order whose ID is not the newest. */
-    void invalidate() {
-        rebuildOrderId = 0;
+    void addOrder(Order order, long node) {
+        removeNode(node);
+        int sideIndex = SIDES.indexOf(getSide(order));
+        long key = getKey(order.read().symbol(), sideIndex);
+        long list = listsByKey.get(key);
+        if (list == Arena.NULL) {
+            if (sideSentinels[sideIndex] == Arena.NULL) {
+                sideSentinels[sideIndex] = createSentinel(LINKS_LENGTH);
+            }
+            list = createSentinel(SENTINEL_LENGTH);
+            arena.putLong(list + VALUE_OFFSET, key);
+            listsByKey.put(key, list);
+            appendNode(sideSentinels[sideIndex], list + SIDE_LINKS_OFFSET);
+        }
+        arena.putLong(node + VALUE_OFFSET, order.read().firstOrderId());
+        appendNode(list, node);
     }
 
-    /**
-     * Removes the IDs below {@code endOrderId} that a mass cancel covers, and returns them in order. They can include
-     * closed orders, and orders that an earlier call has returned.
-     */
-    long[] removeOrderIds(OrderTable orders, long symbol, byte side, long endOrderId) {
-        addNewOrders(orders, endOrderId);
-        LongStream.Builder orderIds = LongStream.builder();
+    /** Removes the {@code node} of an order from its list, if it is in one. */
+    void removeNode(long node) {
+        long next = arena.getLong(node);
+        if (next == Arena.NULL) {
+            return;
+        }
+        unlinkNode(node);
+        if (isEmpty(next) && arena.getLong(next + SIDE_LINKS_OFFSET) != Arena.NULL) {
+            freeList(detachList(next));
+        }
+    }
+
+    /** Returns the lists that a mass cancel covers. They get no further orders, and need {@link #freeList}. */
+    LongArrayList detachLists(long symbol, byte side) {
+        LongArrayList detached = new LongArrayList();
         for (int index = 0; index < SIDES.length(); index++) {
-            if (coversSide(side, SIDES.charAt(index))) {
-                Map<Long, LongArrayList> lists = orderIdsBySideAndSymbol.get(index);
-                for (Long listedSymbol : symbol == Symbols.ALL ? List.copyOf(lists.keySet()) : List.of(symbol)) {
-                    Optional.ofNullable(lists.remove(listedSymbol)).ifPresent(list -> list.forEachLong(orderIds));
+            if (sideSentinels[index] == Arena.NULL || !coversSide(side, SIDES.charAt(index))) {
+                continue;
+            }
+            if (symbol == Symbols.ALL) {
+                while (!isEmpty(sideSentinels[index])) {
+                    detached.addLong(detachList(arena.getLong(sideSentinels[index]) - SIDE_LINKS_OFFSET));
                 }
+            } else if (listsByKey.contains(getKey(symbol, index))) {
+                detached.addLong(detachList(listsByKey.get(getKey(symbol, index))));
             }
         }
-        return orderIds.build().sorted().toArray();
+        return detached;
     }
 
-    private void addNewOrders(OrderTable orders, long endOrderId) {
-        LongStream orderIds = LongStream.range(nextOrderId, endOrderId);
-        if (endOrderId >= rebuildOrderId) {
-            orderIdsBySideAndSymbol.forEach(Map::clear);
-            orderIds = Arrays.stream(orders.listFirstOrderIds());
-            rebuildOrderId = endOrderId + orders.getCapacity();
+    long getSymbol(long list) {
+        return arena.getLong(list + VALUE_OFFSET) & SYMBOL_MASK;
+    }
+
+    boolean isEmpty(long list) {
+        return arena.getLong(list) == list;
+    }
+
+    /** Removes the oldest order of a detached list, and returns its first order ID. */
+    long removeOldestOrder(long list) {
+        long node = arena.getLong(list);
+        removeNode(node);
+        return arena.getLong(node + VALUE_OFFSET);
+    }
+
+    /** Frees a detached list that is empty. */
+    void freeList(long list) {
+        arena.free(list, SENTINEL_LENGTH);
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        for (long sentinel : sideSentinels) {
+            output.writeLong(sentinel);
         }
-        orderIds.forEach(orderId -> {
-            Order order = orders.findByFirstOrderId(orderId);
-            if (order != null && order.isOpen()) {
-                orderIdsBySideAndSymbol
-                        .get(SIDES.indexOf(getSide(order)))
-                        .computeIfAbsent(order.read().symbol(), unused -> new LongArrayList())
-                        .addLong(orderId);
-            }
-        });
-        nextOrderId = endOrderId;
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        for (int index = 0; index < sideSentinels.length; index++) {
+            sideSentinels[index] = input.readLong();
+        }
+    }
+
+    private static long getKey(long symbol, int sideIndex) {
+        return Long.MIN_VALUE | (0x80L << (sideIndex * Byte.SIZE)) | symbol;
+    }
+
+    private long detachList(long list) {
+        listsByKey.remove(arena.getLong(list + VALUE_OFFSET));
+        unlinkNode(list + SIDE_LINKS_OFFSET);
+        return list;
+    }
+
+    private long createSentinel(int length) {
+        long sentinel = arena.allocate(length);
+        linkNodes(sentinel, sentinel);
+        return sentinel;
+    }
+
+    private void appendNode(long sentinel, long node) {
+        linkNodes(arena.getLong(sentinel + PREVIOUS_OFFSET), node);
+        linkNodes(node, sentinel);
+    }
+
+    private void unlinkNode(long node) {
+        linkNodes(arena.getLong(node + PREVIOUS_OFFSET), arena.getLong(node));
+        arena.putLong(node, Arena.NULL);
+    }
+
+    private void linkNodes(long previous, long next) {
+        arena.putLong(previous, next);
+        arena.putLong(next + PREVIOUS_OFFSET, previous);
     }
 }
