@@ -46,7 +46,6 @@ final class JournalStream {
         if (isPositionUnverified) {
             cursor.markPositionUnverified();
         }
-        connection.append(encoder).savedPosition(replica.getSavedPosition());
     }
 
     int doWork() {

@@ -56,6 +56,9 @@ final class LinkServer implements Acceptor {
     private int forwarderCount;
     private long deliveredPosition;
 
+    /** The end of the primary's journal at the last broadcast. Another replica may know that all of it is saved. */
+    private long requiredSavedPosition;
+
     LinkServer(
             EventLoop loop,
             ClusterConfig config,
@@ -76,8 +79,7 @@ final class LinkServer implements Acceptor {
         // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
         loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
-        loop.createTimer(() -> positionWatchers.forEach(this::sendSavedPosition))
-                .scheduleRepeating(POSITION_INTERVAL_NS);
+        loop.createTimer(this::broadcastSavedPosition).scheduleRepeating(POSITION_INTERVAL_NS);
     }
 
     /** Returns the journal position up to which reports may have been sent. */
@@ -138,13 +140,27 @@ final class LinkServer implements Acceptor {
         return new LinkHandler();
     }
 
-    /** Publishers take this as proof that they are current, which a replica that is cut off cannot give. */
+    private void broadcastSavedPosition() {
+        positionWatchers.forEach(this::sendSavedPosition);
+        if (isSavedPositionRecent()) {
+            requiredSavedPosition = replica.getPrimaryEndPosition();
+        }
+    }
+
+    /** Publishers take this as proof that they are current. */
     private void sendSavedPosition(Connection connection) {
-        ReplicaRole role = replica.getServingRole();
-        if ((role == ReplicaRole.PRIMARY && replica.hasBackup())
-                || (role == ReplicaRole.BACKUP && replica.findPrimaryPeerIndex().isPresent())) {
+        if (isSavedPositionRecent()) {
             connection.append(positionEncoder).savedPosition(replica.getSavedPosition());
         }
+    }
+
+    private boolean isSavedPositionRecent() {
+        ReplicaRole role = replica.getServingRole();
+        boolean hasQuorum = (role == ReplicaRole.PRIMARY && replica.hasBackup())
+                || (role == ReplicaRole.BACKUP && replica.findPrimaryPeerIndex().isPresent());
+        // The journal of a new primary can end before requiredSavedPosition.
+        return hasQuorum
+                && replica.getSavedPosition() >= Math.min(requiredSavedPosition, replica.getPrimaryEndPosition());
     }
 
     private void sendStatus(Connection connection) {

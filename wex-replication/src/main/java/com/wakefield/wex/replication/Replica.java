@@ -92,6 +92,17 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 .map(Peer::getIndex);
     }
 
+    /**
+     * Returns an upper bound of what any replica knows to be saved in this epoch: the end of the primary's journal, on
+     * a backup as of the primary's last message.
+     */
+    public long getPrimaryEndPosition() {
+        Peer primary = peerSet.findPrimary();
+        return Math.max(
+                getEndPosition(),
+                primary == null ? 0 : primary.getStatus().journalEnd().position());
+    }
+
     /** Returns the epoch that {@link #getServingRole} belongs to. */
     public long getServingEpoch() {
         return servingEpoch;

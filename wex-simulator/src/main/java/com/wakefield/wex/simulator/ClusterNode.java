@@ -24,7 +24,6 @@ import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
-import com.wakefield.wex.transport.RebuildRequiredException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.Optional;
@@ -276,10 +275,6 @@ final class ClusterNode extends SupervisedProcess {
         } else if (processesWithDeletedFiles.contains(process)
                 && (failure instanceof DataDeletedException || failure.getCause() instanceof NoSuchFileException)) {
             RunLog.record(getName(), "stopped: its files were deleted");
-        } else if (failure instanceof RebuildRequiredException
-                && cluster.getReplicas(config.partition()).stream().anyMatch(ClusterNode::isDamaged)) {
-            // A replica cannot tell a damaged entry from a position at which no entry starts.
-            RunLog.record(getName(), "stopped: no replica has confirmed its checkpoint");
         } else if (failure instanceof ForeignDataException
                 && (hasForeignDisk || (isDamaged() && message.startsWith("the archive")))) {
             RunLog.record(getName(), "stopped: its data is foreign");

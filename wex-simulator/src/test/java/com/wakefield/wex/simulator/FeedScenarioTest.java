@@ -1,10 +1,14 @@
 package com.wakefield.wex.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,5 +28,33 @@ class FeedScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofMillis(700));
 
         assertThat(publisher.isReady()).isFalse();
+    }
+
+    @Test
+    void shouldKeepTheCheckpointIfTheReplicaCannotReadItsLastEntry() {
+        ClusterNode publisher = cluster.getNodes(NodeKind.PUBLISHER).get(0);
+        while (!publisher.getDisk().exists("checkpoint")) {
+            assertOrdersAreAccepted(10);
+        }
+        publisher.crash();
+        long checkpointPosition = cluster.getMonitor(0).getSavedPosition();
+        while (cluster.getMonitor(0).getSavedPosition() < checkpointPosition + 2L * RunParameters.MIN_CACHE_LENGTH) {
+            assertOrdersAreAccepted(10);
+        }
+        // A backup that installs a snapshot lacks the earlier entries until it has copied them.
+        ClusterNode backup = backups.get(0);
+        backup.crash();
+        backup.markDamaged();
+        backup.getDisk().wipe();
+        blockLinks(List.of(primary, backups.get(1)), List.of(publisher));
+        Stream.of(primary, backups.get(1))
+                .forEach(peer -> cluster.getLink(peer, backup).setLatencyNs(MILLISECONDS.toNanos(20)));
+        backup.start();
+        publisher.start();
+        SimulatedProcess process = publisher.getProcess();
+
+        simulation.runUntil(() -> publisher.isReady() || !process.isAlive(), Duration.ofSeconds(3));
+
+        assertThat(process.isAlive()).isTrue();
     }
 }

@@ -2,7 +2,6 @@ package com.wakefield.wex.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,18 +34,6 @@ class RandomScenarioTest {
     @ValueSource(longs = {1, 2, 3, 4})
     void shouldReproduceARunExactlyFromItsSeed(long seed) {
         assertThat(traceSeed(seed)).hasSizeGreaterThan(100).isEqualTo(traceSeed(seed));
-    }
-
-    @Test
-    @ExpectedFailure(bug = 266, message = "as current, but the saved sequence is")
-    void shouldMarkAnOldBookStaleWhileThePublisherAlternatesBetweenBackups() {
-        traceSeed(68_915);
-    }
-
-    @Test
-    @ExpectedFailure(bug = 267, message = "the last entry of the checkpoint is not in the journal")
-    void shouldKeepThePublishersOwnCheckpoint() {
-        traceSeed(26_671);
     }
 
     private static List<String> traceSeed(long seed) {

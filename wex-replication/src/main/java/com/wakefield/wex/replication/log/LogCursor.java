@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogCursor {
     private static final long DAMAGE_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
     private static final int READ_ERROR = -1;
+    private static final int MISALIGNED = -2;
 
     /** Consumes whole, consecutive records. */
     @FunctionalInterface
@@ -44,7 +46,8 @@ public final class LogCursor {
     }
 
     /**
-     * If no record starts at the present position, that makes it {@link #isMisaligned}, and does not count as damage.
+     * If the present position is inside an intact record, that makes it {@link #isMisaligned}, and does not count as
+     * damage.
      */
     public void markPositionUnverified() {
         unverifiedPosition = position;
@@ -104,13 +107,20 @@ public final class LogCursor {
         }
         RecordBuffer destination = loaded;
         nextLoadNs = Long.MAX_VALUE;
-        log.readFiles(files -> destination.load(files, startPosition, limitPosition), READ_ERROR, this::onLoaded);
+        boolean isUnverified = startPosition == unverifiedPosition;
+        Function<SegmentFiles, Integer> task = files -> {
+            int length = destination.load(files, startPosition, limitPosition);
+            return length == 0 && isUnverified && destination.isInsideRecord(files, startPosition, limitPosition)
+                    ? MISALIGNED
+                    : length;
+        };
+        log.readFiles(task, READ_ERROR, this::onLoaded);
     }
 
     private void onLoaded(int length) {
         loadedLength = Math.max(0, length);
         nextLoadNs = 0;
-        if (length == 0 && position > 0 && position == unverifiedPosition) {
+        if (length == MISALIGNED) {
             misaligned = true;
         } else if (length <= 0) {
             log.reportDamage(

@@ -60,6 +60,23 @@ public final class RecordBuffer {
         return length;
     }
 
+    /**
+     * Returns whether an intact record starts before {@code position} and ends after it, at or before
+     * {@code limitPosition}. This overwrites the buffer.
+     */
+    boolean isInsideRecord(SegmentFiles files, long position, long limitPosition) {
+        long startPosition = Math.max(0, position - LogRecord.MAX_LENGTH);
+        long endPosition = Math.min(limitPosition, position + LogRecord.MAX_LENGTH);
+        files.read(byteBuffer.limit((int) (endPosition - startPosition)).position(0), startPosition);
+        int readLength = byteBuffer.position();
+        for (int offset = 0; startPosition + offset < position; offset++) {
+            if (isValid(offset, readLength - offset, startPosition + offset) && record.getEndPosition() > position) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Writes {@code length} bytes at {@code offset} to the position that their first record names. */
     public void store(SegmentFiles files, int offset, int length) {
         files.write(
