@@ -80,6 +80,15 @@ define_mutation win-a-cold-election-with-two-votes Election \
   'peerSet.getPeers().stream().filter(Peer::hasAnswered).map(Peer::getStatus)'
 
 # Restarts and rollbacks
+test=replication.RestartAvailabilityTest#shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown \
+  define_mutation recover-after-a-clean-stop ReplicaProtocol \
+  'cleanRestart.returnFinalState(peer);' ''
+test=replication.RestartAvailabilityTest#shouldNotResumeAfterACleanStopWithAnOldDisk \
+  define_mutation resume-with-an-old-disk CleanRestart \
+  'if (!hasSameJournal)' 'if (false)'
+test=replication.RestartAvailabilityTest#shouldNotResumeTwiceFromTheImageOfOneCleanStop \
+  define_mutation return-a-final-state-twice CleanRestart \
+  'finalStatesByPeer.remove(peer)' 'finalStatesByPeer.get(peer)'
 test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused \
   define_mutation vote-as-the-proxy-of-a-silent-peer Election \
   'canVoteAsProxyFor(candidate, request));' 'state.isRecovering());'

@@ -1,6 +1,6 @@
 # Bug 4: with one replica down, a restart of another stops the partition
 
-Status: open.
+Status: fixed for a clean stop; open after a crash.
 
 **Found by.** The design of recovery, which documents it. An independent tester of the promises reproduced it.
 
@@ -16,11 +16,27 @@ both runs. If they resume in the first, they resume in the second, and lose an a
 stop does not help, since an image contains it too. Neither does a record in the cluster directory, which an image of the machine rolls back
 with the data. Counting C as a copy without a vote has the same effect: A could then save entries in its old epoch.
 
-Two partial fixes are left to try. At a clean stop, C could stop voting and send A its final epoch and journal end, which A keeps in memory,
-where no image rolls them back. And if every gateway and publisher has run throughout and has seen no later epoch, nothing that was reported
-can be lost. The case in which the
-third replica is only cut off from the primary is fixed; see bug 71.
+Gateways and publishers as witnesses do not help. Let the second run save an entry that none of them has heard of yet, as when the messages
+to them are delayed. All witnesses then give the same answers in both runs, and resuming loses an entry that two journals held. B may be only cut off: it has applied that entry, its
+reports are on their way, and it serves any consumer that starts later. Making each witness promise to refuse B would turn it into a voter, whose
+promise must survive its own restart and old disk, which is the same problem again. The failed machine usually takes a witness with it, too.
 
-**Test.** `RestartAvailabilityTest.shouldResumeWithAnIntactDiskWhileAnotherReplicaIsDown`, an expected failure.
+The case in which the third replica is only cut off from the primary is fixed; see bug 71.
 
-**Cost.** The partition is down until the third replica runs, which `wex admin replace` can bring about on any machine.
+**Fix.** At a clean stop with exactly one live peer, a recovered C ends all its part in the protocol. It sends A its epoch, its journal's end and the checksum
+of the last entry, and syncs. A keeps that in memory, and returns it to the first later process of C that connects. If that process has exactly that journal, it adopts the epoch and is recovered.
+
+This is safe because the result is the state of a C that was paused and lost its connections:
+
+1. C neither votes nor acknowledges after the message, so the message covers everything that this process did.
+2. The checksum covers every entry, so the new process has the same journal. Its epoch is at least the same, so it repeats no vote.
+3. No process ran in between with any effect that A does not know of. Recovering and voting as a proxy need A's answer, which uses up the state, and a cold election needs A's vote.
+   Only A has the state, so B cannot have returned it.
+
+In every other case, such as an old disk, a lost message or a restart of A, C recovers as before. With both peers alive nothing is sent, so an ordinary restart is unchanged.
+
+**Test.** `RestartAvailabilityTest.shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown`, `shouldNotResumeAfterACleanStopWithAnOldDisk` and
+`shouldNotResumeTwiceFromTheImageOfOneCleanStop`, each with a planted bug; `RecoveryIT.shouldResumeAfterACleanRestartWhileAnotherReplicaIsDown`; and the simulator's clean stops.
+For a crash, `RestartAvailabilityTest.shouldResumeWithAnIntactDiskWhileAnotherReplicaIsDown`, an expected failure.
+
+**Cost.** Such a stop takes up to 2 s longer. After a crash, or if the third replica fails during the restart, the partition is down until the third replica runs, which `wex admin replace` can bring about on any machine.

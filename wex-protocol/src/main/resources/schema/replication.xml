@@ -121,4 +121,14 @@
   </sbe:message>
 
   <sbe:message name="DrainNotice" id="83" description="Follows each PeerStatus of a replica that is about to stop."/>
+
+  <sbe:message name="FinalState" id="84"
+    description="From a recovered replica at a clean stop, to one peer. That peer returns it to the next process, once.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="lastEpoch" id="2" type="int64"/>
+    <field name="endPosition" id="3" type="int64"/>
+    <field name="savedPosition" id="4" type="int64"/>
+    <field name="lastChecksum" id="5" type="int32" description="Of the last entry; it covers all earlier ones."/>
+    <field name="replicaIndex" id="6" type="uint8" description="Of the replica that has stopped."/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -46,6 +46,7 @@ final class PeerSet implements Acceptor {
     private final List<Peer> peers;
     private final Map<String, Peer> connectingPeersByUsername = new HashMap<>();
     private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
+    private boolean closed;
 
     PeerSet(EventLoop loop, ReplicaOptions options, ReplicaState state, Handler handler) {
         this.loop = loop;
@@ -69,6 +70,15 @@ final class PeerSet implements Acceptor {
             }
         }
         loop.listen(options.endpoints().get(options.index()), ConnectionOptions.INTERNAL, this);
+    }
+
+    /** Ends the protocol for good. The current connections stay open, so that their pending output is delivered. */
+    void close() {
+        closed = true;
+        for (Peer peer : peers) {
+            peer.setConnection(null);
+            handler.onDisconnect(peer);
+        }
     }
 
     List<Peer> getPeers() {
@@ -121,7 +131,7 @@ final class PeerSet implements Acceptor {
         return new PeerHandler(requireNonNull(connectingPeersByUsername.get(username)));
     }
 
-    private void disconnect(Peer peer, String cause) {
+    void disconnect(Peer peer, String cause) {
         if (peer.isConnected()) {
             LOG.info("disconnected from {}: {}", peer, cause);
             peer.getConnection().disconnect(DisconnectReason.CLOSED, cause);
@@ -139,12 +149,18 @@ final class PeerSet implements Acceptor {
 
         @Override
         public void onOpen(Connection connection) {
+            if (closed) {
+                return;
+            }
             connection.prioritize();
             handler.sendStatus(connection, 0);
         }
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
+            if (closed) {
+                return;
+            }
             if (frame.getType() == PeerStatusDecoder.TEMPLATE_ID) {
                 onStatus(connection, frame.decode(statusDecoder));
             } else if (!isCurrent(connection)) {

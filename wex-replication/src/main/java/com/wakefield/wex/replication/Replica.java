@@ -293,6 +293,26 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return hasLeft || !peerSet.hasPossibleSuccessor();
     }
 
+    /**
+     * Call this after the drain, when the process is certain to stop. If a peer is down, the replica takes no further
+     * part in the protocol, and lets its next process resume with the other peer alone.
+     */
+    public void prepareStop() {
+        protocol.prepareStop();
+    }
+
+    /**
+     * Returns whether {@link #prepareStop} needs more iterations of the event loop. Stopping earlier is like a crash.
+     */
+    public boolean isStopPending() {
+        return protocol.isStopPending();
+    }
+
+    /** Stops every reachable replica of the set until an operator intervenes. Never returns. */
+    public void haltSet(String cause) {
+        protocol.halt(cause);
+    }
+
     @Override
     public int doWork(long nowNs) {
         return protocol.doWork(nowNs) + setServingRole(computeServingRole(nowNs));

@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.AppendDecoder;
 import com.wakefield.wex.protocol.codec.DrainNoticeDecoder;
 import com.wakefield.wex.protocol.codec.DrainNoticeEncoder;
+import com.wakefield.wex.protocol.codec.FinalStateDecoder;
 import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
 import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
 import com.wakefield.wex.protocol.codec.HaltDecoder;
@@ -39,6 +40,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
     private final BackupRole backupRole;
     private final Election election;
     private final Handover handover;
+    private final CleanRestart cleanRestart;
     private final SnapshotTransfer<?> snapshotTransfer;
     private final LogMaintainer logMaintainer;
     private final DivergenceDetector divergenceDetector;
@@ -76,6 +78,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         rollbackDetector = new RollbackDetector(disk, state, storage, this::halt);
         election = new Election(loop, options.index(), state, peerSet, storage, primaryRole, rollbackDetector);
         handover = new Handover(state, primaryRole, election, storage);
+        cleanRestart = new CleanRestart(options.index(), state, peerSet, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
         this.listener = listener;
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
@@ -124,6 +127,18 @@ final class ReplicaProtocol implements PeerSet.Handler {
     void startDrain() {
         draining = true;
         peerSet.broadcastStatus();
+    }
+
+    void prepareStop() {
+        if (cleanRestart.trySendFinalState(loop.getNowNs())) {
+            election.cancel();
+            primaryRole.stop();
+            state.setRole(ReplicaRole.RECOVERING);
+        }
+    }
+
+    boolean isStopPending() {
+        return cleanRestart.isStopPending();
     }
 
     /** Stops every reachable replica of the set until an operator intervenes. Never returns. */
@@ -209,6 +224,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
             case HandoverVoteDecoder.TEMPLATE_ID ->
                 election.onHandoverVote(peer, frame.decode(new HandoverVoteDecoder()));
             case DrainNoticeDecoder.TEMPLATE_ID -> peer.onDrainNotice();
+            case FinalStateDecoder.TEMPLATE_ID ->
+                cleanRestart.onFinalState(peer, frame.decode(new FinalStateDecoder()));
             case FollowRequestDecoder.TEMPLATE_ID ->
                 primaryRole.onFollowRequest(peer, frame.decode(new FollowRequestDecoder()));
             case FollowResponseDecoder.TEMPLATE_ID ->
@@ -240,6 +257,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         }
         divergenceDetector.onStatus(peer, status);
         rollbackDetector.onStatus(status);
+        cleanRestart.returnFinalState(peer);
     }
 
     private void onEpochChange() {

@@ -2,8 +2,11 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +84,70 @@ class RestartAvailabilityTest {
         assertThat(replicaSet.waitForPrimary()).isNotSameAs(primary);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown(boolean stopsPrimaryFirst, boolean losesEpochFile) {
+        firstBackup.crash();
+        for (TestReplica replica :
+                stopsPrimaryFirst ? List.of(primary, secondBackup) : List.of(secondBackup, primary)) {
+            replicaSet.saveInputs(5);
+            stopCleanly(replica);
+            if (losesEpochFile) {
+                replica.getDisk().delete(ReplicaState.FILE_NAME);
+            }
+            replicaSet.finishBackgroundWork();
+            replica.start();
+        }
+
+        replicaSet.saveInputs(1);
+
+        firstBackup.start();
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldNotResumeAfterACleanStopWithAnOldDisk() {
+        firstBackup.crash();
+        SimulatedDisk.Image image = secondBackup.getDisk().createImage();
+        replicaSet.saveInputs(5);
+        stopCleanly(secondBackup);
+
+        secondBackup.getDisk().restoreImage(image);
+        secondBackup.start();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(secondBackup.getReplica().getRole()).isEqualTo(ReplicaRole.RECOVERING);
+        firstBackup.start();
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldNotResumeTwiceFromTheImageOfOneCleanStop() {
+        setLinkBlocked(primary, firstBackup, true);
+        setLinkBlocked(secondBackup, firstBackup, true);
+        replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
+        stopCleanly(secondBackup);
+        SimulatedDisk.Image image = secondBackup.getDisk().createImage();
+        secondBackup.start();
+        replicaSet.waitUntil(secondBackup::isServing);
+        setLinkBlocked(primary, secondBackup, true);
+        setLinkBlocked(secondBackup, firstBackup, false);
+        replicaSet.finishBackgroundWork();
+        replicaSet.saveInputs(5);
+
+        firstBackup.crash();
+        secondBackup.crash();
+        secondBackup.getDisk().restoreImage(image);
+        replicaSet.getSimulation().getNetwork().heal();
+        secondBackup.start();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicaSet.getReplicas()).noneMatch(TestReplica::isPrimary);
+        firstBackup.start();
+        replicaSet.assertConvergence();
+    }
+
     @Test
     @ExpectedFailure(bug = 4, message = "a primary of two running replicas")
     void shouldResumeWithAnIntactDiskWhileAnotherReplicaIsDown() {
@@ -95,6 +162,14 @@ class RestartAvailabilityTest {
         assertThat(replicaSet.getReplicas())
                 .as("a primary of two running replicas")
                 .anyMatch(TestReplica::isPrimary);
+    }
+
+    private void stopCleanly(TestReplica stopping) {
+        Replica<?> replica = stopping.getReplica();
+        stopping.getProcess().execute(replica::prepareStop);
+        replicaSet.getSimulation().runFor(Duration.ofMillis(1));
+        replicaSet.waitUntil(() -> !replica.isStopPending());
+        stopping.losePower();
     }
 
     private void setLinkBlocked(TestReplica first, TestReplica second, boolean blocked) {

@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
 final class NodeRunner {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
+    private static final long STOP_TIMEOUT_NS = SECONDS.toNanos(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterConfig startConfig;
@@ -276,6 +277,11 @@ final class NodeRunner {
         loop.runUntil(() -> node.isDrained() || loop.getNowNs() >= deadlineNs, spinNs);
         if (!node.isDrained()) {
             LOG.warn("stopping although the drain has not finished after {} s", DRAIN_TIMEOUT_SECONDS);
+        }
+        if (node instanceof ReplicatedNode replicated) {
+            long stopDeadlineNs = loop.getNowNs() + STOP_TIMEOUT_NS;
+            replicated.getReplica().prepareStop();
+            loop.runUntil(() -> !replicated.getReplica().isStopPending() || loop.getNowNs() >= stopDeadlineNs, spinNs);
         }
     }
 }

@@ -217,7 +217,7 @@ final class ClusterNode extends SupervisedProcess {
                 dataState = DataState.INTACT;
             }
             if (started == stoppingNode && started.isDrained()) {
-                cluster.getSimulation().schedule(0, process::crash);
+                stopDrainedNode(process, started);
             }
         });
         process.addExitHook(() -> {
@@ -227,6 +227,16 @@ final class ClusterNode extends SupervisedProcess {
                 node = null;
             }
         });
+    }
+
+    private void stopDrainedNode(SimulatedProcess process, Node drained) {
+        if (drained instanceof ReplicaNode replicaNode) {
+            replicaNode.getReplica().prepareStop();
+            if (replicaNode.getReplica().isStopPending()) {
+                return;
+            }
+        }
+        cluster.getSimulation().schedule(0, process::crash);
     }
 
     private boolean isOnCurrentDay() {

@@ -30,6 +30,9 @@ final class PartitionMonitor {
     private final ExpectedResults expectedResults = new ExpectedResults();
     private final Map<Long, ReplicaCheck> primariesByEpoch = new HashMap<>();
     private final Map<Long, Long> stateHashesByPosition = new HashMap<>();
+    /** By replica, the journal's end at a clean stop that no later process has resumed or recovered from. */
+    private final Map<String, Long> finalPositionsByName = new HashMap<>();
+
     private RecordBuffer entries = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
     private Runnable transitionListener = () -> {};
 
@@ -116,7 +119,7 @@ final class PartitionMonitor {
         private final SimulatedProcess process;
         private final String name;
         private final Replica<?> replica;
-        private final long savedPositionAtStart;
+        private long savedPositionAtStart;
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private long epoch;
         private long appliedPosition;
@@ -135,9 +138,17 @@ final class PartitionMonitor {
             }
             // A crash can stop a primary between adopting a higher epoch and stepping down.
             if (replica.getRole() != role || (replica.getEpoch() != epoch && process.isAlive())) {
+                boolean wasRecovering = role == ReplicaRole.RECOVERING;
                 role = replica.getRole();
                 epoch = replica.getEpoch();
                 checkSinglePrimary();
+                if (role == ReplicaRole.RECOVERING && !wasRecovering) {
+                    finalPositionsByName.put(name, replica.getEndPosition());
+                } else if (role != ReplicaRole.RECOVERING && finalPositionsByName.containsKey(name)) {
+                    // A replica that resumes may lag as a paused one does, but must have all that it had.
+                    savedPositionAtStart = Math.min(savedPositionAtStart, finalPositionsByName.get(name));
+                    finalPositionsByName.remove(name);
+                }
                 checkRecovery();
                 transitionListener.run();
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.config.TextFiles;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,22 @@ class RecoveryIT extends SystemTestBase {
         assertThat(runWex("order enter --dir D --session 2 sell 300 ACME 9.00")).startsWith("accepted");
         assertThat(runWex("order reports --dir D --session 2"))
                 .containsPattern("filled .* quantity=100 price=10.00 .*\nfilled .* quantity=200 price=9.00 ");
+    }
+
+    @Test
+    void shouldResumeAfterACleanRestartWhileAnotherReplicaIsDown() throws IOException {
+        long orderId = parseOrderId(runWex("order enter --dir D buy 100 ACME 10.00"));
+        killNodes(findNodes(hasField("name", "replica-0-2")));
+        JsonNode stopping = findNodes(hasField("name", "replica-0-0")).get(0);
+        ProcessHandle process = ProcessHandle.of(stopping.get("pid").asLong()).orElseThrow();
+
+        sendSignal("TERM", List.of(stopping));
+        WexProcess.waitUntil(
+                "the exit of replica-0-0", () -> process.info().command().isEmpty());
+        startWex("node --dir D --name replica-0-0");
+
+        waitForNodes(2, hasField("kind", "replica").and(hasField("ready", true)));
+        assertThat(runWex("order cancel --dir D " + orderId + " ACME")).startsWith("canceled");
     }
 
     @Test

@@ -69,6 +69,10 @@ public final class JournalIndex {
         return new JournalEnd(lastEpoch, endPosition);
     }
 
+    public long getLastEpoch() {
+        return lastEpoch;
+    }
+
     public long getEndPosition() {
         return endPosition;
     }
@@ -119,7 +123,7 @@ public final class JournalIndex {
         return true;
     }
 
-    int getLastChecksum() {
+    public int getLastChecksum() {
         return lastChecksum;
     }
 
