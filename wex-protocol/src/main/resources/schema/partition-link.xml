@@ -122,4 +122,10 @@
     <field name="session" id="3" type="OptionalInt32" sinceVersion="3"/>
     <field name="loginNumber" id="4" type="OptionalInt32" sinceVersion="3"/>
   </sbe:message>
+
+  <sbe:message name="SeenReport" id="91"
+    description="From a gateway to the primary: a FIX shard has journaled a report that the partition seems to lack.">
+    <field name="reportSequence" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -174,7 +174,7 @@ final class MemberLogin {
                     isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
         } else if (!resumeChecks[partition].checkStatus(status)) {
-            member.reject(LoginRejectReason.INVALID_RESUME_POSITION, status.loginNumber());
+            rejectPosition(partition, stream, status.loginNumber());
         } else if (status.loginToken() == id.token() && !isConfirmed) {
             confirmPartition(partition, stream, status);
         }
@@ -207,8 +207,19 @@ final class MemberLogin {
 
     private void openStream(int partition, ReportStream stream, SessionStatusDecoder status) {
         if (!streams.tryOpenStream(partition, stream, status)) {
-            member.reject(LoginRejectReason.INVALID_RESUME_POSITION, id.number());
+            rejectPosition(partition, stream, id.number());
         }
+    }
+
+    /** A member's position may be wrong, but that of a FIX shard shows that the partition has lost saved entries. */
+    private void rejectPosition(int partition, ReportStream stream, int loginNumber) {
+        if (member.getAccount().protocol().isFix()) {
+            int session = stream.getSession();
+            partitions
+                    .get(partition)
+                    .sendSeenReport(session, member.getResumePositions().getLastSequence(session, partition, 0));
+        }
+        member.reject(LoginRejectReason.INVALID_RESUME_POSITION, loginNumber);
     }
 
     private void poll() {

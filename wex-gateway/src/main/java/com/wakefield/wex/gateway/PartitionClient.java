@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.SeenReportEncoder;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -117,6 +118,18 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     SeenEntry getSeenEntry() {
         return new SeenEntry(seenEpoch, seenPosition, seenEpochChecksum);
+    }
+
+    /**
+     * Tells the primary of a report that a FIX shard has and the partition lacks. The shard's next login repeats it.
+     */
+    void sendSeenReport(int session, long reportSequence) {
+        if (primary != null) {
+            primary.getConnection()
+                    .append(new SeenReportEncoder())
+                    .session(session)
+                    .reportSequence(reportSequence);
+        }
     }
 
     PartitionLogins getLogins() {

@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.SeenReportDecoder;
 import com.wakefield.wex.protocol.codec.StallStatusEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
@@ -90,6 +91,7 @@ final class GatewayLink {
 
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
             case MarkInputDecoder.TEMPLATE_ID -> inputReceiver.onMarkInput(frame);
+            case SeenReportDecoder.TEMPLATE_ID -> inputReceiver.onSeenReport(frame.decode(new SeenReportDecoder()));
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
                 repeatAck();

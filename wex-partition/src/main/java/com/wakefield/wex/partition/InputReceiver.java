@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.SeenReportDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.EventLoop;
@@ -62,6 +63,12 @@ final class InputReceiver {
         replica.verifySeenEntry(
                 new JournalEnd(openLink.seenEpoch(), openLink.seenPosition()), openLink.seenEpochChecksum());
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
+    }
+
+    void onSeenReport(SeenReportDecoder report) {
+        if (replica.canAppend(epoch) && report.session() >= 1 && report.session() <= MarketRules.MAX_SESSION) {
+            sequencer.verifySeenReport(report.session(), report.reportSequence());
+        }
     }
 
     void onInputTime(InputTimeDecoder time) {

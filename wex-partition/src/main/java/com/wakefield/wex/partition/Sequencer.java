@@ -114,10 +114,23 @@ final class Sequencer {
 
     /** Call this after journaling the symbols and sessions that the journal lacks, so that their numbers move too. */
     void journalRecovery() {
-        int recoveryNumber = config.getFirstRecoveryNumber() + Recoveries.getRecoveryNumber(replica.getServingEpoch());
+        int recoveryNumber = getRecoveryNumber();
         if (recoveryNumber > replica.getDrainedStateMachine().getEngine().getRecoveryNumber()) {
             appendOwnInput(ControlInputs.encodeRecovery(recoveryNumber));
         }
+    }
+
+    /** Halts the set if it lacks a report that a FIX shard has journaled, unless a recovery has voided that since. */
+    void verifySeenReport(int session, long reportSequence) {
+        if (Recoveries.getRecoveryNumber(reportSequence) >= getRecoveryNumber()
+                && reportSequence > replica.getDrainedStateMachine().getEngine().getLastReportSequence(session)) {
+            replica.haltSet("the primary of epoch " + replica.getEpoch() + " lacks report " + reportSequence
+                    + " of session " + session + ", which its FIX shard has; more than one replica has lost data");
+        }
+    }
+
+    private int getRecoveryNumber() {
+        return config.getFirstRecoveryNumber() + Recoveries.getRecoveryNumber(replica.getServingEpoch());
     }
 
     /** Returns the progress of a link. It is valid in the current epoch. */

@@ -1,0 +1,33 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PartitionRollbackTest {
+    @Test
+    void shouldHaltAPartitionThatLacksAReportWhichOnlyTheShardRemembers() {
+        try (TestExchange exchange = new TestExchange()) {
+            TestInitiator member = exchange.logOn("fix-1");
+            List<NodeConfig> replicas = exchange.getConfig().getNodes(NodeKind.REPLICA);
+            List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+            List<SimulatedDisk.Image> images = replicas.stream()
+                    .map(replica -> exchange.getDisk(replica).createImage())
+                    .toList();
+            member.enterOrder("11=A");
+
+            exchange.getProcesses(gateways).forEach(SimulatedProcess::crash);
+            exchange.getProcesses(replicas).forEach(SimulatedProcess::crash);
+            replicas.forEach(replica -> exchange.getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
+            replicas.forEach(exchange::startNode);
+            gateways.forEach(exchange::startNode);
+
+            assertThatThrownBy(() -> exchange.runForMs(10_000)).hasStackTraceContaining("lacks report 1 of session");
+        }
+    }
+}
