@@ -9,7 +9,8 @@ Status: fixed.
 **Cause.** A bare mount point looks like an empty volume.
 
 **Fix.** The first use on a host creates `wex-archive` in the root, and a record in `D/started`. Afterwards no archive is created without
-that file. Demanding the file at the first use too would have broken the documented set-up, so the volume must be mounted then.
+that file. Demanding the file at the first use too would have broken the documented set-up, so the volume must be mounted then. No check can do
+better: a plain directory is a valid `archive_root`, and before the first use it has the same files as a bare mount point.
 
 **Test.** `ArchiveVolumeIT.shouldBeginADayAndArchiveOnlyOnceTheVolumeIsMountedAndWritable`.
 

@@ -13,4 +13,4 @@ adopt it from the replicas that start with it.
 
 **Test.** `RepeatedRecoveryIT.shouldKeepAWholeJournalOnRequestAndReplaceBothPeersWithoutAQuorum`.
 
-**Cost.** That replacement has no audit record, and a change that only the lost hosts had is lost.
+**Cost.** A change that only the lost hosts had is lost.

@@ -1,6 +1,7 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import java.io.DataInput;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.DirectBuffer;
 
 /** The day's operator commands. They are part of the replicated state, so that showing them needs no journal scan. */
 final class AuditTrail {
@@ -25,6 +27,16 @@ final class AuditTrail {
             texts.add((part.start() > 0 ? "... " : "") + part.group() + (part.end() < text.length() ? "..." : ""));
         }
         return texts.isEmpty() ? List.of(text) : texts;
+    }
+
+    static List<DirectBuffer> encodeRecords(long commandId, String operator, String text) {
+        List<String> texts = splitText(text);
+        List<DirectBuffer> inputs = new ArrayList<>();
+        for (int index = 0; index < texts.size(); index++) {
+            // The last record has the command's own ID, which marks it as complete.
+            inputs.add(ControlInputs.encodeAudit(commandId - (texts.size() - 1 - index), operator, texts.get(index)));
+        }
+        return inputs;
     }
 
     List<AuditRecord> copyRecords() {

@@ -222,12 +222,7 @@ final class CommandService {
         } catch (IllegalArgumentException e) {
             throw new OperationException("invalid command: " + e.getMessage(), e);
         }
-        List<String> texts = AuditTrail.splitText(command.text());
-        for (int index = 0; index < texts.size(); index++) {
-            // The last record has the command's own ID, which marks it as complete.
-            long recordId = command.commandId() - (texts.size() - 1 - index);
-            inputs.add(ControlInputs.encodeAudit(recordId, operator, texts.get(index)));
-        }
+        inputs.addAll(AuditTrail.encodeRecords(command.commandId(), operator, command.text()));
         return inputs;
     }
 

@@ -6,6 +6,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private final ClusterConfig config;
     private final int partition;
+    private final Disk disk;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
     private final CommandService commandService;
@@ -54,6 +56,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
             LogSizes logSizes,
             @Nullable Executor matcherExecutor) {
         this.config = config;
+        this.disk = disk;
         this.partition = node.partition();
         this.replica = new Replica<>(
                 loop,
@@ -135,6 +138,11 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 sequencer.start();
                 commandService.journalStartOfDay();
                 sequencer.journalRecovery();
+                if (Recoveries.getRecoveryNumber(replica.getServingEpoch()) > 0) {
+                    PendingAuditFiles.readMissingInputs(
+                                    disk, replica.getDrainedStateMachine().getAuditTrail())
+                            .forEach(sequencer::appendOwnInput);
+                }
             }
             linkServer.onServingRoleChange();
         }

@@ -14,8 +14,10 @@ import java.util.stream.Stream;
  *
  * @param journals those of the set that are on this host
  * @param seenEntries what running gateways and publishers have seen
+ * @param recordedRecovery from the start records of this host
  */
-public record RecoveryEvidence(List<JournalSummary> journals, List<SavedEntry> seenEntries) {
+public record RecoveryEvidence(
+        List<JournalSummary> journals, List<SavedEntry> seenEntries, LastRecovery recordedRecovery) {
     public long getHighestEpoch() {
         return LongStream.concat(
                         journals.stream().mapToLong(JournalSummary::highestEpoch),
@@ -52,11 +54,25 @@ public record RecoveryEvidence(List<JournalSummary> journals, List<SavedEntry> s
             }
         }
         long limitPosition = forkPosition;
+        long validPosition = findValidPosition(journal);
         return positions.stream()
-                .mapToLong(position -> Math.min(position, intactPosition))
+                .mapToLong(position -> Math.min(position, validPosition))
                 .filter(position -> position <= limitPosition)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the end of the intact entries of {@code journal} that no later recovery may have declared void. */
+    public long findValidPosition(JournalSummary journal) {
+        LastRecovery last = Stream.concat(
+                        journals.stream()
+                                .filter(JournalSummary::hasSavedEndRecord)
+                                .map(other -> LastRecovery.findInJournal(other.intactEntries())),
+                        listSavedEntries().map(entry -> new LastRecovery(entry.getRecoveryNumber(), 0)))
+                .reduce(recordedRecovery, LastRecovery::selectLater);
+        return Recoveries.getRecoveryNumber(journal.getLastEpoch()) < last.number()
+                ? Math.min(journal.getIntactPosition(), last.survivingPosition())
+                : journal.getIntactPosition();
     }
 
     /** Returns whether another primary is known to have followed, or replaced, the last one of {@code journal}. */

@@ -3,8 +3,10 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.ForeignDataException;
+import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Worker;
@@ -25,24 +27,27 @@ public final class StartRecord {
     private final Worker worker;
     private final boolean hadStarted;
     private final boolean newGeneration;
-    private int recoveryNumber;
+    private LastRecovery recovery;
+    private int writtenJournalNumber;
     private boolean writeStarted;
     private boolean durable;
     private long writeStartNs;
 
-    private record Content(ClusterDay day, int recoveryNumber, int generation) {
+    private record Content(ClusterDay day, LastRecovery recovery, int generation) {
         static Content read(Disk disk, String fileName) {
-            long[] values = ValueFile.read(disk, fileName, 5);
+            long[] values = ValueFile.read(disk, fileName, 6);
             return new Content(
-                    new ClusterDay(values[0], (int) values[1], (int) values[2]), (int) values[3], (int) values[4]);
+                    new ClusterDay(values[0], (int) values[1], (int) values[2]),
+                    new LastRecovery((int) values[3], values[5]),
+                    (int) values[4]);
         }
 
         boolean isOfDay(ClusterDay other) {
             return day.clusterId() == other.clusterId() && day.dayCounter() == other.dayCounter();
         }
 
-        int getRecoveryNumber(ClusterDay currentDay) {
-            return isOfDay(currentDay) ? recoveryNumber : 0;
+        LastRecovery getRecovery(ClusterDay currentDay) {
+            return isOfDay(currentDay) ? recovery : LastRecovery.NONE;
         }
     }
 
@@ -59,23 +64,20 @@ public final class StartRecord {
                     + ", but the cluster file names " + day + "; restore the current cluster file");
         }
         hadStarted = content.isOfDay(day);
-        recoveryNumber = content.getRecoveryNumber(day);
+        recovery = content.getRecovery(day);
         newGeneration = generation > Math.max(1, content.generation());
     }
 
-    /**
-     * Returns the number of the last recovery after which any replica with a record on {@code disk} has served, or 0.
-     */
-    public static int readRecoveryNumber(Disk disk, DataIdentity identity) {
+    /** Returns the last recovery after which any replica with a record on {@code disk} has served. */
+    public static LastRecovery readLastRecovery(Disk disk, DataIdentity identity) {
         return IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
-                .map(index ->
-                        Content.read(disk, getFileName(identity.owner(), index)).getRecoveryNumber(identity.day()))
-                .max()
-                .orElseThrow();
+                .mapToObj(index ->
+                        Content.read(disk, getFileName(identity.owner(), index)).getRecovery(identity.day()))
+                .reduce(LastRecovery.NONE, LastRecovery::selectLater);
     }
 
     int getRecoveryNumber() {
-        return recoveryNumber;
+        return recovery.number();
     }
 
     /** Returns whether this replica, or a machine that it replaces, may have counted as a copy before this process. */
@@ -99,14 +101,22 @@ public final class StartRecord {
     /**
      * Call this once an entry is saved. Each process writes the file, since its predecessor may have failed to sync it.
      */
-    void onEntrySaved(long nowNs, int currentRecoveryNumber) {
-        if (!writeStarted || currentRecoveryNumber > recoveryNumber) {
+    void onEntrySaved(long nowNs, int currentRecoveryNumber, JournalIndex index) {
+        int journalNumber = Recoveries.getRecoveryNumber(index.getLastEpoch());
+        if (!writeStarted || journalNumber > writtenJournalNumber || currentRecoveryNumber > recovery.number()) {
             writeStarted = true;
             durable = false;
             writeStartNs = nowNs;
-            recoveryNumber = Math.max(recoveryNumber, currentRecoveryNumber);
-            int writtenNumber = recoveryNumber;
-            worker.execute(() -> writeFile(writtenNumber), () -> durable = writtenNumber == recoveryNumber);
+            // A replica that is catching up may not have reached the recovery's entry. Its position is then a lower
+            // bound.
+            LastRecovery written = LastRecovery.selectLater(
+                    recovery,
+                    new LastRecovery(
+                            currentRecoveryNumber,
+                            LastRecovery.findInJournal(index).survivingPosition()));
+            recovery = written;
+            writtenJournalNumber = journalNumber;
+            worker.execute(() -> writeFile(written), () -> durable = written.equals(recovery));
         }
     }
 
@@ -119,9 +129,15 @@ public final class StartRecord {
         return setName + "." + replicaIndex;
     }
 
-    private void writeFile(int writtenNumber) {
+    private void writeFile(LastRecovery written) {
         try (ValueFile file = new ValueFile(disk, fileName)) {
-            file.write(day.clusterId(), day.dayCounter(), day.tradingDay(), writtenNumber, generation);
+            file.write(
+                    day.clusterId(),
+                    day.dayCounter(),
+                    day.tradingDay(),
+                    written.number(),
+                    generation,
+                    written.survivingPosition());
             file.sync();
         }
     }

@@ -115,7 +115,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     /** Records that the entries up to {@code savedPosition} are saved in {@code epoch}, if that is due. */
     void recordSavedPosition(long nowNs, long epoch, long savedPosition) {
         if (savedPosition > 0) {
-            startRecord.onEntrySaved(nowNs, Recoveries.getRecoveryNumber(epoch));
+            startRecord.onEntrySaved(nowNs, Recoveries.getRecoveryNumber(epoch), journal.getIndex());
         }
         savedEndRecord.poll(nowNs, journal.getIndex(), Math.min(savedPosition, syncer.getSyncedPosition()));
     }

@@ -2,6 +2,7 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.log.JournalEnd;
 import java.time.Duration;
 import java.util.List;
@@ -78,10 +79,22 @@ class RecoveryEvidenceTest {
     void shouldShowALaterEpochOnlyWithEvidenceOfIt() {
         JournalSummary journal = readJournal(oldPrimary);
 
-        assertThat(new RecoveryEvidence(List.of(journal), List.of()).showsLaterEpoch(journal))
+        assertThat(new RecoveryEvidence(List.of(journal), List.of(), LastRecovery.NONE).showsLaterEpoch(journal))
                 .isFalse();
-        assertThat(new RecoveryEvidence(List.of(journal), List.of(seenEntry)).showsLaterEpoch(journal))
+        assertThat(new RecoveryEvidence(List.of(journal), List.of(seenEntry), LastRecovery.NONE)
+                        .showsLaterEpoch(journal))
                 .isTrue();
+    }
+
+    @Test
+    void shouldKeepNothingThatALaterRecoveryMayHaveVoided() {
+        JournalSummary journal = readJournal(backups.get(0));
+        SavedEntry laterEntry = new SavedEntry(new JournalEnd(Recoveries.moveCounter(3, 1), savedPosition), 0);
+
+        assertThat(new RecoveryEvidence(List.of(journal), List.of(seenEntry), new LastRecovery(1, savedPosition))
+                        .findSavedPosition(journal))
+                .isEqualTo(savedPosition);
+        assertThat(findSavedPosition(backups, laterEntry)).isZero();
     }
 
     @Test
@@ -96,7 +109,8 @@ class RecoveryEvidenceTest {
     private static long findSavedPosition(List<TestReplica> replicas, SavedEntry... seenEntries) {
         List<JournalSummary> journals =
                 replicas.stream().map(RecoveryEvidenceTest::readJournal).toList();
-        return new RecoveryEvidence(journals, List.of(seenEntries)).findSavedPosition(journals.get(0));
+        return new RecoveryEvidence(journals, List.of(seenEntries), LastRecovery.NONE)
+                .findSavedPosition(journals.get(0));
     }
 
     private static JournalSummary readJournal(TestReplica replica) {

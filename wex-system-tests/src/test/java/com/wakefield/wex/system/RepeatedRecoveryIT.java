@@ -56,6 +56,30 @@ class RepeatedRecoveryIT extends SystemTestBase {
     }
 
     @Test
+    void shouldNotRestoreTheEntriesThatAnEarlierRecoveryHasVoided() throws IOException {
+        createCluster(OPTIONS);
+        Path data = workingDirectory.resolve("D/data");
+        Path oldDisk = workingDirectory.resolve("old-disk");
+        runWex(ORDER);
+        waitForJournalInput("enter session=1");
+        killNodes(findNodes(hasField("name", "replica-0-2")));
+        runWex("order enter --dir D --session 2 sell 100 ACME 10");
+        runWex("cluster stop --dir D");
+        Files.move(data.resolve("replica-0-0"), oldDisk);
+        IoUtil.delete(data.resolve("replica-0-1").toFile(), false);
+        runWex(RECOVER + " --confirm " + readProposal());
+        runWex("cluster stop --dir D");
+
+        IoUtil.delete(data.toFile(), false);
+        Files.move(oldDisk, Files.createDirectory(data).resolve("replica-0-0"));
+        runWex(RECOVER + " --confirm " + readProposal());
+
+        assertThat(runWex("journal dump --dir D --name replica-0-0"))
+                .contains("enter session=1")
+                .doesNotContain("enter session=2");
+    }
+
+    @Test
     void shouldRefuseARecoveryForAnotherDayThanTheClusters() throws IOException {
         createCluster(OPTIONS);
         LocalDate firstDay = ClusterDay.parseDate(loadClusterConfig().tradingDay());
@@ -84,6 +108,8 @@ class RepeatedRecoveryIT extends SystemTestBase {
         createCluster("--partitions 2 " + OPTIONS);
         findNodes(hasField("name", "replica-0-0").or(hasField("name", "replica-0-1")))
                 .forEach(this::destroyNode);
+        startWex("admin replace --dir D replica-0-1 --new-host 127.0.0.2")
+                .expectFailure("until replica-0-0 has started");
         WexProcess emptyReplica = startWex("node --dir D --name replica-0-0");
         emptyReplica.waitWhileRunning(() -> emptyReplica.readErrors().contains("connected to replica 2"));
 
@@ -125,9 +151,7 @@ class RepeatedRecoveryIT extends SystemTestBase {
         createCluster(OPTIONS);
         Path savedEnd = workingDirectory.resolve("D/data/replica-0-2/saved-end");
         runWex(ORDER);
-        WexProcess.waitUntil(
-                "the order in the journal",
-                () -> runWex("journal dump --dir D --name replica-0-2").contains("enter session=1"));
+        waitForJournalInput("enter session=1");
         killNodes(findNodes(hasField("kind", "gateway")));
         // The survivor must not see an election between the kills.
         List<JsonNode> replicas = findNodes(hasField("kind", "replica"));
@@ -156,7 +180,14 @@ class RepeatedRecoveryIT extends SystemTestBase {
         assertThat(loadClusterConfig().getReplicas(0))
                 .extracting(NodeConfig::generation)
                 .containsExactly(2, 2, 1);
+        assertThat(runWex("admin audit --dir D")).containsOnlyOnce("127.0.0.2").containsOnlyOnce("127.0.0.3");
         assertThat(runWex(ORDER)).containsPattern("symbol_sequence=1\\d{11}");
+    }
+
+    private void waitForJournalInput(String text) {
+        WexProcess.waitUntil(
+                "the order in the journal",
+                () -> runWex("journal dump --dir D --name replica-0-2").contains(text));
     }
 
     private String tradeAndExport() {

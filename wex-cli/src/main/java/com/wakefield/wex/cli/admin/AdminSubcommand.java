@@ -152,7 +152,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         }
     }
 
-    private String formatCommandLine() {
+    protected final String formatCommandLine() {
         return OperatorOption.formatCommandLine(spec);
     }
 

@@ -108,12 +108,13 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 .toList();
         return new RecoveryReport(
                 directories.readJournals(),
-                client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)));
+                client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)),
+                directories.readLastRecovery(openLocalDirectory()));
     }
 
     /** The journals may have lost an earlier recovery, whose numbers members have seen. */
     private int findUsedRecoveryNumber(ReplicaDirectories directories) {
-        int servedNumber = directories.readServedRecoveryNumber(openLocalDirectory());
+        int servedNumber = directories.readLastRecovery(openLocalDirectory()).number();
         return Math.max(servedNumber, directories.findHighestRecoveryNumber());
     }
 

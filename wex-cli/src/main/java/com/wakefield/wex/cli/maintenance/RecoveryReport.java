@@ -9,6 +9,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.PackedOrders;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -23,8 +24,10 @@ import java.util.Map;
  *
  * @param journals of the replicas whose data is on this host; at least one
  * @param seenEntries what the gateways and publishers have seen as saved
+ * @param recordedRecovery from the start records of this host
  */
-record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<SeenEntry> seenEntries) {
+record RecoveryReport(
+        Map<NodeConfig, JournalSummary> journals, NodeReplies<SeenEntry> seenEntries, LastRecovery recordedRecovery) {
 
     /** {@code usedRecoveryNumber} is the highest that this host has a record of, apart from its journals. */
     RecoveryPlan proposePlan(int usedRecoveryNumber) {
@@ -84,7 +87,7 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
     private long findMaxPosition(JournalSummary journal) {
         return getEvidence().showsLaterEpoch(journal)
                 ? getEvidence().findSavedPosition(journal)
-                : journal.getIntactPosition();
+                : getEvidence().findValidPosition(journal);
     }
 
     /**
@@ -102,7 +105,8 @@ record RecoveryReport(Map<NodeConfig, JournalSummary> journals, NodeReplies<Seen
                 seenEntries.replies().values().stream()
                         .map(seen ->
                                 new SavedEntry(new JournalEnd(seen.epoch(), seen.position()), seen.epochChecksum()))
-                        .toList());
+                        .toList(),
+                recordedRecovery);
     }
 
     private void printLosses(PrintWriter output, String sourceName, JournalSummary source) {

@@ -10,9 +10,12 @@ import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.partition.PendingAuditFiles;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.server.JournalState;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +51,7 @@ public final class ReplaceCommand extends TopologyCommand {
     @Override
     protected void runCommand(AdminClient client) throws InterruptedException {
         if (isRecoveredWithoutQuorum(client)) {
-            replaceLocally();
+            replaceLocally(client.getOperatorName());
             return;
         }
         List<NodeConfig> selected = selection.selectNodes(client.getDirectory().clusterFile());
@@ -83,14 +86,7 @@ public final class ReplaceCommand extends TopologyCommand {
         List<NodeConfig> replicas = directory.getNodes().stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA)
                 .toList();
-        List<NodeConfig> sources = replicas.stream()
-                .filter(replica -> new ReplicaDirectories(
-                                dataRoot == null ? directory.getDataRoot() : dataRoot,
-                                List.of(replica),
-                                new DataIdentity(
-                                        directory.readDay(), ClusterConfig.formatPartitionName(replica.partition())))
-                        .hasPendingSource(directory))
-                .toList();
+        List<NodeConfig> sources = findRecoverySources(directory);
         if (sources.isEmpty()) {
             return false;
         }
@@ -107,8 +103,24 @@ public final class ReplaceCommand extends TopologyCommand {
                                 && sources.stream().anyMatch(source -> source.partition() == node.partition()));
     }
 
+    private List<NodeConfig> findRecoverySources(ClusterDirectory directory) {
+        return directory.getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .filter(replica -> new ReplicaDirectories(
+                                getDataRoot(directory),
+                                List.of(replica),
+                                new DataIdentity(
+                                        directory.readDay(), ClusterConfig.formatPartitionName(replica.partition())))
+                        .hasPendingSource(directory))
+                .toList();
+    }
+
+    private Path getDataRoot(ClusterDirectory directory) {
+        return dataRoot == null ? directory.getDataRoot() : dataRoot;
+    }
+
     /** The replicas that could agree on a change are lost, so the other nodes adopt this host's files. */
-    private void replaceLocally() {
+    private void replaceLocally(String operatorName) {
         ClusterDirectory directory = openLocalDirectory();
         List<NodeConfig> selected = selection.selectNodes(directory.clusterFile());
         ConfigStore store = new ConfigStore(directory.path());
@@ -121,6 +133,14 @@ public final class ReplaceCommand extends TopologyCommand {
                 draft -> draft.clusterFile()
                         .withNodes(replaceNodes(draft.clusterFile(), selected))
                         .write(draft.path().resolve(ClusterFile.NAME))));
+        long commandId = new SecureRandom().nextLong();
+        for (NodeConfig source : findRecoverySources(directory)) {
+            PendingAuditFiles.writeRecord(
+                    new FileSystemDisk(getDataRoot(directory).resolve(source.name())),
+                    commandId,
+                    operatorName,
+                    formatCommandLine());
+        }
         printProgress(
                 "no partition has two replicas, so only " + directory.path()
                         + " has changed; once it has every lost replica's new host, copy it to those hosts, and restart or start all nodes");
@@ -144,18 +164,22 @@ public final class ReplaceCommand extends TopologyCommand {
             AdminClient client, NodeConfig node, List<NodeConfig> peers, List<NodeConfig> selected) {
         Map<NodeConfig, JournalState> states =
                 client.callNodes(peers, JournalState.QUERY, new Empty()).replies();
-        boolean isRecovered = hasAcceptedLoss(
-                node, peers.stream().filter(peer -> !selected.contains(peer)).toList(), states);
+        List<NodeConfig> remainingPeers =
+                peers.stream().filter(peer -> !selected.contains(peer)).toList();
+        boolean isRecovered = hasAcceptedLoss(node, remainingPeers, states);
+        for (NodeConfig peer : remainingPeers) {
+            if (!states.containsKey(peer) && !isRecovered) {
+                throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
+                        + " has started and loaded its journal, which may be lost too" + LOSS_EXPLANATION);
+            }
+        }
         for (NodeConfig peer : peers) {
             if (selected.contains(peer) && !isRecovered) {
                 throw new IllegalArgumentException(
                         "cannot replace both " + node.name() + " and " + peer.name() + LOSS_EXPLANATION);
             }
             JournalState state = states.get(peer);
-            if (state == null && peer.generation() > 1 && !isRecovered) {
-                throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
-                        + " is started, which may not have recovered since its own replacement" + LOSS_EXPLANATION);
-            }
+
             if (state != null && state.lost() && !isRecovered) {
                 throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
                         + " has recovered its lost journal" + LOSS_EXPLANATION);

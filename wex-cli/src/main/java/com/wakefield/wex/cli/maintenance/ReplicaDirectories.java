@@ -7,6 +7,7 @@ import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
@@ -60,12 +61,12 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                 .orElse(0);
     }
 
-    /** Returns the number of the last recovery after which a replica of this host has served, or 0. */
-    int readServedRecoveryNumber(ClusterDirectory cluster) {
+    /** Returns the last recovery after which a replica of this host has served. */
+    LastRecovery readLastRecovery(ClusterDirectory cluster) {
         return new FileSystemDisk(cluster.path())
                 .findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME)
-                .map(records -> StartRecord.readRecoveryNumber(records, identity))
-                .orElse(0);
+                .map(records -> StartRecord.readLastRecovery(records, identity))
+                .orElse(LastRecovery.NONE);
     }
 
     /** Returns whether one of the replicas is the source of a recovery from which its set has yet to resume. */
@@ -74,7 +75,8 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                 .anyMatch(replica -> listPlans(replica)
                         .anyMatch(plan -> plan.sourceName().equals(replica.name())
                                 && isReplaced(replica, plan)
-                                && plan.recoveryNumber() > readServedRecoveryNumber(cluster)));
+                                && plan.recoveryNumber()
+                                        > readLastRecovery(cluster).number()));
     }
 
     /** Returns the plan that has moved some directories, and can be continued for the others. */
