@@ -1,6 +1,7 @@
 package com.wakefield.wex.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.cli.cluster.Launcher;
@@ -16,6 +17,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.File;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,22 @@ class OrderIT extends SystemTestBase {
     }
 
     @Test
+    void shouldStopFollowingReportsAtTheNextDayAndInALastingOutage() {
+        createCluster("");
+        WexProcess firstFollower = enterOrderAndFollowReports();
+        runWex("admin close --dir D");
+        runWex("admin next-day --dir D "
+                + LocalDate.parse(Integer.toString(loadClusterConfig().tradingDay()), BASIC_ISO_DATE)
+                        .plusDays(1));
+        firstFollower.expectFailure("partition 0");
+
+        runWex("admin open --dir D");
+        WexProcess secondFollower = enterOrderAndFollowReports();
+        killNodes(findNodes(hasField("kind", "replica")));
+        secondFollower.expectFailure("cannot read all reports of partition 0");
+    }
+
+    @Test
     void shouldMassCancelAfterTheHighestOrderIdWhileAPartitionHasNoPrimary() {
         TextFiles.write(
                 workingDirectory.resolve("symbols.csv"),
@@ -121,6 +139,13 @@ class OrderIT extends SystemTestBase {
 
         assertThat(follower.getErrorStream()).asString(UTF_8).contains("cannot write to standard output");
         assertThat(follower.waitFor()).isOne();
+    }
+
+    private WexProcess enterOrderAndFollowReports() {
+        runWex("order enter --dir D buy 100 ACME 10");
+        WexProcess follower = startWex("order reports --dir D --follow");
+        follower.waitWhileRunning(() -> follower.readOutput().contains("accepted"));
+        return follower;
     }
 
     /** A mass cancel of an empty book raises the mark of one partition, and never gets BUSY. */

@@ -21,7 +21,9 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.CloseHelper;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -39,7 +41,10 @@ final class ReportReader implements AutoCloseable {
     private final List<Connector> connectors;
     private final ReportDecoder report = new ReportDecoder();
     private final SessionStatusDecoder status = new SessionStatusDecoder();
+    private final Set<ReplicaHandler> refusingReplicas = new HashSet<>();
     private String lastFailure = "it has no primary";
+    private int subscriptionCount;
+    private long lastSubscribedNs;
 
     private static final class Cursor {
         private long nextSequence = 1;
@@ -51,6 +56,7 @@ final class ReportReader implements AutoCloseable {
     ReportReader(EventLoop loop, ClusterConfig config, int partition, List<Integer> sessions, ReportListener listener) {
         this.loop = loop;
         this.listener = listener;
+        this.lastSubscribedNs = loop.getNowNs();
         sessions.forEach(session -> cursorsBySession.put(session, new Cursor()));
         Credentials credentials = new Credentials("wex-order", config.clusterSecret());
         this.connectors = config.getReplicas(partition).stream()
@@ -66,6 +72,16 @@ final class ReportReader implements AutoCloseable {
     /** Returns whether the listener has had every report that preceded the start of this reader. */
     boolean hasReplayed() {
         return cursorsBySession.values().stream().allMatch(cursor -> cursor.nextSequence > cursor.replayEndSequence);
+    }
+
+    /** Returns for how long no primary has been connected. */
+    long getOutageDurationNs() {
+        return subscriptionCount > 0 ? 0 : loop.getNowNs() - lastSubscribedNs;
+    }
+
+    /** Returns whether most replicas refuse the cluster secret, which changes with the trading day. */
+    boolean isRefused() {
+        return refusingReplicas.size() > connectors.size() / 2;
     }
 
     String getLastFailure() {
@@ -96,16 +112,25 @@ final class ReportReader implements AutoCloseable {
 
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
-            isSubscribed = false;
+            if (isSubscribed) {
+                isSubscribed = false;
+                subscriptionCount--;
+                lastSubscribedNs = loop.getNowNs();
+            }
+            if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
+                refusingReplicas.add(this);
+            }
             lastFailure = LinkErrors.describeError(reason, message);
         }
 
         /** A backup may not have applied the latest reports yet. */
         private void onRole(Connection connection, ReplicaRole role) {
+            refusingReplicas.remove(this);
             if (isSubscribed) {
                 connection.disconnect(DisconnectReason.CLOSED, "the primary has changed");
             } else if (role == ReplicaRole.PRIMARY) {
                 isSubscribed = true;
+                subscriptionCount++;
                 replayingSessions.clear();
                 connection
                         .append(new OpenLinkEncoder())

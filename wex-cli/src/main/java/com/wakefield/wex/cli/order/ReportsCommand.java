@@ -33,7 +33,10 @@ final class ReportsCommand implements Runnable {
     @Mixin
     private SessionOption sessionOption;
 
-    @Option(names = "--follow", description = "Keeps printing new reports until interrupted.")
+    @Option(
+            names = "--follow",
+            description =
+                    "Keeps printing new reports until interrupted. Fails once a partition has been unavailable for --timeout, or has begun another trading day.")
     private boolean follow;
 
     private long lastProgressNs;
@@ -68,10 +71,15 @@ final class ReportsCommand implements Runnable {
     private void requireProgress(List<ReportReader> readers, long nowNs) {
         Duration timeout = sessionOption.getTimeout();
         for (int partition = 0; partition < readers.size(); partition++) {
-            if (nowNs - lastProgressNs > timeout.toNanos()
-                    && !readers.get(partition).hasReplayed()) {
+            ReportReader reader = readers.get(partition);
+            if (reader.isRefused()) {
+                throw new IllegalStateException(
+                        "partition " + partition + " has another trading day or cluster secret");
+            }
+            if (reader.getOutageDurationNs() > timeout.toNanos()
+                    || (nowNs - lastProgressNs > timeout.toNanos() && !reader.hasReplayed())) {
                 throw new IllegalStateException("cannot read all reports of partition " + partition + " within "
-                        + timeout.toSeconds() + " s: " + readers.get(partition).getLastFailure());
+                        + timeout.toSeconds() + " s: " + reader.getLastFailure());
             }
         }
     }
