@@ -13,6 +13,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -44,11 +45,11 @@ public final class ReleasedMember {
         feed = new FeedClient(loop, feedOptions, (book, changedSinceNs) -> {});
     }
 
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IOException {
         new ReleasedMember(args).trade();
     }
 
-    private void trade() {
+    private void trade() throws IOException {
         feed.subscribe(ACME);
         loop.runUntil(trader::isLoggedIn, 0);
         sendUntilAdmitted(() -> trader.enter(++orderId, ACME, Side.BUY, 100, PRICE, TimeInForce.DAY));
@@ -63,9 +64,17 @@ public final class ReleasedMember {
 
         reports.clear();
         long copyCount = trader.getStreamPositions().get(0).lastReportSequence();
-        System.out.println("waiting for a sequenced BUSY");
-        while (!reports.contains(ReportType.BUSY)) {
+        System.out.println("trading until the next line of input");
+        while (System.in.available() == 0) {
             sendUntilAdmitted(() -> trader.enter(++orderId, ACME, Side.BUY, 1, PRICE, TimeInForce.IOC));
+        }
+        // Whether the failover has expired an order is chance. The sweep limit always gives a sequenced BUSY.
+        sendUntilAdmitted(() -> trader.enter(++orderId, ACME, Side.SELL, 1_000_000, PRICE, TimeInForce.DAY));
+        while (!reports.contains(ReportType.BUSY)) {
+            for (int count = 0; count < 10; count++) {
+                trader.enter(++orderId, ACME, Side.BUY, 1, PRICE, TimeInForce.IOC);
+            }
+            loop.runUntil(() -> trader.getUnansweredCount() == 0, 0);
         }
         sendUntilAdmitted(() -> trader.massCancel(++orderId, Symbols.ALL));
         loop.runUntil(() -> copies.size() == copyCount + reports.size(), 0);

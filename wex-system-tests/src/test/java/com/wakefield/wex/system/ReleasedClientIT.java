@@ -29,20 +29,16 @@ class ReleasedClientIT extends SystemTestBase {
     @ValueSource(strings = {"d91f78b", "fbfc45e"})
     @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void shouldServeTheClientLibraryOfARelease(String commit) throws IOException {
-        createCluster(TINY_CLUSTER);
+        createCluster(TINY_CLUSTER + " --set max_sweep_orders=2");
         Process member = startMember(loadClusterConfig(), commit);
 
         try (BufferedReader output = member.inputReader(UTF_8)) {
             assertThat(output.readLine())
                     .isEqualTo("reports [ACCEPTED, ACCEPTED, FILLED, FILLED, REPLACED, CANCELED, MASS_CANCELED]");
             assertThat(output.readLine()).isEqualTo("volume 40");
-            assertThat(output.readLine()).isEqualTo("waiting for a sequenced BUSY");
-
-            // The order in flight waits for the failover, and then expires at the new primary. If it has already
-            // reached a backup, it is accepted instead, and the member needs another failover.
-            for (int failoverCount = 0; failoverCount < 3 && !output.ready(); failoverCount++) {
-                pausePrimaryUntilFailover();
-            }
+            assertThat(output.readLine()).isEqualTo("trading until the next line of input");
+            pausePrimaryUntilFailover();
+            member.outputWriter().append('\n').flush();
             assertThat(output.readLine()).isEqualTo("drop copy equal true");
         } finally {
             member.destroyForcibly();
