@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent tester of the native protocol.
+**Found by.** Two independent testers; the second report is bug 285.
 
 **Symptom.** After a step of 500 ms, a symbol's event 31 arrived before its events 1 to 30, natively and over FIX.
 

@@ -103,15 +103,17 @@ class DropCopyOrderTest {
             logInDropCopy();
             dropCopyLink.setBlocked(true);
         }
-        trade(7_000);
+        trade(9_000);
+        // While the merge holds only these answers, which are no events, symbol sequences cannot order the sessions.
+        for (int count = 0; count < 20_000; count++) {
+            traders.get(0).getSession().cancel(1, TestExchange.ACME);
+        }
         for (TestMember trader : traders) {
-            for (int count = 1; count <= 10_000; count++) {
-                trader.enter(++orderId, TestExchange.ACME, Side.BUY, 1);
-                exchange.runForMs(count % 50 == 0 ? 1 : 0);
-            }
+            exchange.waitForAnswers(trader);
+            trader.enter(++orderId, TestExchange.ACME, Side.BUY, 1);
+            exchange.waitForAnswers(trader);
             exchange.getProcess(exchange.getPrimary(0)).getHost().adjustWallClock(-SECONDS.toNanos(60));
         }
-        trade(1_000);
 
         dropCopyLink.setBlocked(false);
         if (!isSubscribed) {
