@@ -9,8 +9,10 @@ Status: fixed.
 **Cause.** Bug 122's fix journals a closed login late, where it fenced any lower number.
 
 **Fix.** The gateway states the age of a closed login. The primary journals it without effect if another client's has arrived within that
-time.
+time. A review of the code found that a new primary had forgotten those arrivals, so the partition's state now has the time of each current login.
+Across a failover, that compares the wall clocks of two primaries.
 
-**Test.** `TakeoverTest.shouldNotEndASuccessorForTheHeldLoginOfAProgramThatHasExited`.
+**Test.** `TakeoverTest.shouldNotEndASuccessorForTheHeldLoginOfAProgramThatHasExited` and
+`shouldNotEndASuccessorForAHeldLoginThatArrivesAfterAFailover`.
 
 **Cost.** None.

@@ -77,6 +77,28 @@ class TakeoverTest {
     }
 
     @Test
+    void shouldNotEndASuccessorForAHeldLoginThatArrivesAfterAFailover() {
+        List.of(0, 1).forEach(exchange::pausePartition);
+        TestMember firstRun = exchange.logIn(1, 0);
+        reconnectTwice(firstRun);
+        firstRun.getProcess().crash();
+        exchange.runForMs(100);
+        // The successor's gateway must have no copy of the held login.
+        exchange.getProcess(exchange.getGateway(0)).pause();
+        exchange.getProcess(exchange.getGateway(1)).crash();
+        exchange.start(exchange.getGateway(1));
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.runForMs(1_000);
+        TestMember successor = exchange.logIn(1, 1);
+
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.getProcess(exchange.getGateway(0)).resume();
+        exchange.runForMs(5_000);
+
+        assertThat(successor.getTerminationCause()).isEmpty();
+    }
+
+    @Test
     void shouldConfirmALoginWhoseRivalClosedWhileThePartitionsWereDown() {
         List.of(0, 1).forEach(exchange::pausePartition);
         TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION, 0);

@@ -94,7 +94,11 @@ final class InputReceiver {
     void onLoginInput(Frame input) {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
-        append(replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, loop.getNowNs()) : input);
+        long wallClockNs = loop.getClock().getWallClockNs();
+        append(
+                replica.canAppend(epoch)
+                        ? loginFilter.filterInput(input, loginDecoder, loop.getNowNs(), wallClockNs)
+                        : input);
     }
 
     void onMarkInput(Frame input) {

@@ -16,7 +16,7 @@ final class LoginFilter {
     private final LoginInputEncoder staleEncoder = new LoginInputEncoder();
     private final Frame staleInput = new Frame().wrap(Frame.allocate(staleEncoder), 0);
 
-    /** The last login of each session that arrived while its connection was open. */
+    /** The last login of each session that arrived while its connection was open. It may not be applied yet. */
     private final Int2ObjectHashMap<Arrival> arrivalsBySession = new Int2ObjectHashMap<>();
 
     LoginFilter(Replica<PartitionState> replica) {
@@ -24,8 +24,8 @@ final class LoginFilter {
     }
 
     /** Returns {@code input}, which holds {@code login}, or an input with login number 0. */
-    Frame filterInput(Frame input, LoginInputDecoder login, long nowNs) {
-        if (followsTakeover(login) || hasSuccessor(login, nowNs)) {
+    Frame filterInput(Frame input, LoginInputDecoder login, long nowNs, long wallClockNs) {
+        if (followsTakeover(login) || hasSuccessor(login, nowNs, wallClockNs)) {
             staleEncoder.session(login.session());
             return staleInput;
         }
@@ -44,10 +44,21 @@ final class LoginFilter {
                 && state.getClientLogins().getFirstLogin(login.session()).clientId() != login.clientId();
     }
 
-    private boolean hasSuccessor(LoginInputDecoder login, long nowNs) {
+    private boolean hasSuccessor(LoginInputDecoder login, long nowNs, long wallClockNs) {
+        if (login.closedAgeMs() == 0) {
+            return false;
+        }
         Arrival arrival = arrivalsBySession.get(login.session());
-        return arrival != null
-                && (arrival.clientId() != login.clientId() || login.clientId() == 0)
-                && nowNs - arrival.timeNs() < MILLISECONDS.toNanos(login.closedAgeMs());
+        ClientLogins logins = replica.getStateMachine().getClientLogins();
+        return (arrival != null && isSuccessor(login, arrival.clientId(), nowNs - arrival.timeNs()))
+                || isSuccessor(
+                        login,
+                        logins.getFirstLogin(login.session()).clientId(),
+                        wallClockNs - logins.getLoginTimestampNs(login.session()));
+    }
+
+    private static boolean isSuccessor(LoginInputDecoder login, long otherClientId, long otherAgeNs) {
+        return (otherClientId != login.clientId() || otherClientId == 0)
+                && otherAgeNs < MILLISECONDS.toNanos(login.closedAgeMs());
     }
 }

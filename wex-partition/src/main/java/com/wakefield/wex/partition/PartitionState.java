@@ -182,15 +182,15 @@ final class PartitionState implements StateMachine {
             linkInputCount += progressDecoder.linkSequence() - getLinkSequence(progressDecoder.linkId());
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
-            onLogin(input.decode(loginDecoder));
+            onLogin(input.decode(loginDecoder), timestampNs);
         } else if (input.getType() == AuditInputDecoder.TEMPLATE_ID) {
             auditTrail.addRecord(timestampNs, input);
         }
     }
 
-    private void onLogin(LoginInputDecoder login) {
+    private void onLogin(LoginInputDecoder login, long timestampNs) {
         if (getEngine().getLoginToken(login.session()) == login.loginToken()) {
-            clientLogins.onLogin(login);
+            clientLogins.onLogin(login, timestampNs);
         }
         if (listener != null) {
             listener.onLogin(login.session());
