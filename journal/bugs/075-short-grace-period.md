@@ -14,4 +14,6 @@ at most 3 s.
 **Test.** `GracePeriodTest.shouldKeepTheOrdersWhenTheGatewayPausesDuringAFailover`,
 `shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset`.
 
-**Cost.** In those cases, a shorter period ends late.
+**Cost.** In those cases, a shorter period ends late. The 3 s cannot be shortened. To a new primary, a gateway that has not connected looks the same whether it has
+exited or is paused with its members connected, and a paused one is promised 3 s. Nor can the wait be limited to that gateway's own sessions: it may have
+accepted a login of any session while the partition had no primary. So this is the documented time to detect a silent gateway.

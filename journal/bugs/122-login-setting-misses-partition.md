@@ -1,6 +1,6 @@
 # Bug 122: A login's grace period never reaches a partition that was down
 
-Status: fixed.
+Status: open.
 
 **Found by.** An independent tester of the native protocol.
 
@@ -8,9 +8,14 @@ Status: fixed.
 
 **Cause.** The gateway dropped an unsent login when its connection closed.
 
-**Fix.** It keeps an accepted one until the partition returns. While a partition is down nothing can be saved, so this needs that gateway to
-keep running.
+**Attempts.** The gateway keeps an accepted login until the partition returns, which fixes the reported case. Within 50 ms it also gives a
+copy to every other gateway, so the setting survives its failure. The setting is still lost if the member does not log in again, and every
+gateway with a copy fails during the outage. Then no running process has heard of the login, and gateways have no disk. The partition cannot
+tell that run from one without the login. Only refusing logins while any partition is down would prevent it, and that would stop cancels in
+the other partitions.
 
-**Test.** `GracePeriodTest.shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown`.
+**Test.** In `GracePeriodTest`, `shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown` and
+`shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown` pass.
+`shouldApplyTheSettingOfALoginAfterAllGatewaysFailedWhileThePartitionWasDown` is an expected failure.
 
-**Cost.** None.
+**Cost.** Each gateway journals its copy of such a login.

@@ -137,9 +137,15 @@
   <sbe:message name="EnableGatewayQueries" id="17" sinceVersion="3"
     description="From a member that passes each GatewayQuery on to its other gateways."/>
 
-  <!-- The payload has one bit per partition, least significant first. -->
   <sbe:message name="GatewayQuery" id="18" sinceVersion="3"
-    description="From a gateway, through a member, to another: whether that one reaches all of these partitions."/>
+    description="From a gateway, through a member, to another: whether that one reaches the partition.">
+    <field name="partition" id="1" type="uint16"/>
+  </sbe:message>
 
   <sbe:message name="GatewayOffer" id="19" sinceVersion="3" description="Answers a GatewayQuery, if the answer is yes."/>
+
+  <sbe:message name="HeldLogin" id="20" sinceVersion="3"
+    description="From one gateway to another. The payload is a LoginInput that the sender has accepted and cannot forward.">
+    <field name="partition" id="1" type="uint16"/>
+  </sbe:message>
 </sbe:messageSchema>

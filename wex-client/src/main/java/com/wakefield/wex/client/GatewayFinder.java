@@ -30,6 +30,9 @@ public final class GatewayFinder {
     /** The connections close once no query has come for this long. */
     private static final long LINGER_NS = SECONDS.toNanos(1);
 
+    /** Gateways notice a partition's return at different times, so the first offers are no reason to move. */
+    private static final long MIN_OFFER_DURATION_NS = MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final Credentials credentials;
     private final Consumer<Endpoint> offerListener;
@@ -75,6 +78,7 @@ public final class GatewayFinder {
 
     private final class OfferHandler implements ConnectionHandler {
         private final Endpoint gateway;
+        private long firstOfferNs = Long.MAX_VALUE;
 
         OfferHandler(Endpoint gateway) {
             this.gateway = gateway;
@@ -85,8 +89,11 @@ public final class GatewayFinder {
             if (frame.getType() != GatewayOfferDecoder.TEMPLATE_ID) {
                 throw frame.createUnexpectedTypeException();
             }
-            stopQueries();
-            offerListener.accept(gateway);
+            firstOfferNs = Math.min(firstOfferNs, loop.getNowNs());
+            if (loop.getNowNs() - firstOfferNs >= MIN_OFFER_DURATION_NS) {
+                stopQueries();
+                offerListener.accept(gateway);
+            }
         }
 
         @Override

@@ -8,6 +8,7 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.HeldLoginDecoder;
 import com.wakefield.wex.protocol.codec.ReachabilityQueryDecoder;
 import com.wakefield.wex.protocol.codec.ReachabilityQueryEncoder;
 import com.wakefield.wex.protocol.codec.ReachabilityReplyDecoder;
@@ -24,9 +25,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the other gateways whose primaries they reach, and answers their queries. */
+/**
+ * Asks the other gateways whose primaries they reach, and answers their queries. Gateways also keep copies of each
+ * other's unsent logins.
+ */
 final class GatewayPeers {
     private static final long MAX_REPLY_AGE_NS = MILLISECONDS.toNanos(500);
 
@@ -110,16 +115,29 @@ final class GatewayPeers {
     private final class QueryHandler implements ConnectionHandler {
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            if (frame.getType() != ReachabilityQueryDecoder.TEMPLATE_ID) {
-                throw frame.createUnexpectedTypeException();
+            switch (frame.getType()) {
+                case ReachabilityQueryDecoder.TEMPLATE_ID -> sendReply(connection);
+                case HeldLoginDecoder.TEMPLATE_ID -> onHeldLogin(frame, connection.getArrivalNs());
+                default -> throw frame.createUnexpectedTypeException();
             }
+        }
+
+        private void onHeldLogin(Frame frame, long arrivalNs) {
+            HeldLoginDecoder message = frame.decode(new HeldLoginDecoder());
+            UnsafeBuffer input = new UnsafeBuffer(new byte[frame.getPayloadLength(message)]);
+            input.putBytes(0, frame.getBuffer(), frame.getPayloadOffset(message), input.capacity());
+            partitions.get(message.partition()).getLogins().addSharedInput(input, arrivalNs);
+        }
+
+        private void sendReply(Connection connection) {
             BitSet reachedPartitions = new BitSet();
             for (PartitionClient partition : partitions) {
                 int bitIndex = 2 * partition.getIndex();
                 reachedPartitions.set(bitIndex, partition.hasResponsivePrimary());
                 reachedPartitions.set(bitIndex + 1, streamRecentReplies().anyMatch(reply -> reply.get(bitIndex)));
             }
-            BitSetPayloads.appendMessage(connection, new ReachabilityReplyEncoder(), reachedPartitions);
+            UnsafeBuffer payload = new UnsafeBuffer(reachedPartitions.toByteArray());
+            connection.append(new ReachabilityReplyEncoder(), payload, 0, payload.capacity());
         }
 
         @Override
@@ -133,6 +151,7 @@ final class GatewayPeers {
         private BitSet reply = new BitSet();
 
         private long replyExpiryNs = Long.MIN_VALUE;
+        private long lastShareNs;
         private boolean refused;
 
         Peer(Endpoint endpoint) {
@@ -142,11 +161,15 @@ final class GatewayPeers {
         void sendQuery() {
             if (connector.getConnection().isOpen()) {
                 connector.getConnection().append(new ReachabilityQueryEncoder());
+                partitions.forEach(
+                        partition -> partition.getLogins().shareInputs(connector.getConnection(), lastShareNs));
+                lastShareNs = loop.getNowNs();
             }
         }
 
         @Override
         public void onOpen(Connection connection) {
+            lastShareNs = Long.MIN_VALUE;
             sendQuery();
         }
 
@@ -155,7 +178,10 @@ final class GatewayPeers {
             if (frame.getType() != ReachabilityReplyDecoder.TEMPLATE_ID) {
                 throw frame.createUnexpectedTypeException();
             }
-            reply = BitSetPayloads.decodePayload(frame, new ReachabilityReplyDecoder());
+            ReachabilityReplyDecoder message = frame.decode(new ReachabilityReplyDecoder());
+            byte[] payload = new byte[frame.getPayloadLength(message)];
+            frame.getBuffer().getBytes(frame.getPayloadOffset(message), payload);
+            reply = BitSet.valueOf(payload);
             replyExpiryNs = loop.getNowNs() + MAX_REPLY_AGE_NS;
             refused = false;
         }

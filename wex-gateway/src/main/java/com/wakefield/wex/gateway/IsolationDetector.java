@@ -16,12 +16,12 @@ final class IsolationDetector {
     private static final long REPLY_TIMEOUT_NS = MILLISECONDS.toNanos(300);
 
     /** The gateways notice a partition's failure, and its return, at different times. */
-    static final long MIN_STABLE_DURATION_NS = MILLISECONDS.toNanos(700);
+    private static final long MIN_STABLE_DURATION_NS = MILLISECONDS.toNanos(700);
 
     /** A primary that is often late must not cause new connections to all peers each time. */
     private static final long QUERY_LINGER_NS = MILLISECONDS.toNanos(2_000);
 
-    private static final int CHECKS_PER_MEMBER_QUERY = 4;
+    private static final int CHECKS_PER_MEMBER_QUERY = 2;
 
     private final EventLoop loop;
     private final List<PartitionClient> partitions;
@@ -75,8 +75,8 @@ final class IsolationDetector {
             changeTimesNs[index] = nowNs;
         }
         // Only a member can find out whether a gateway that does not answer this one is better.
-        if (!peers.isReachedByPeer(index)
-                && (reachability == Reachability.CUT_OFF || reachability == Reachability.PRESUMED_DOWN)
+        if (reachability != Reachability.DOWN
+                && partition.getOutageDurationNs() >= REPLY_TIMEOUT_NS
                 && checkCount % CHECKS_PER_MEMBER_QUERY == 0) {
             mover.sendGatewayQueries(index);
         }

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.EnableGatewayQueriesDecoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
+import com.wakefield.wex.protocol.codec.GatewayOfferEncoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
@@ -172,8 +173,7 @@ final class MemberConnection implements ConnectionHandler {
         } else if (frame.getType() == EnableGatewayQueriesDecoder.TEMPLATE_ID) {
             forwardsQueries = true;
         } else if (frame.getType() == GatewayQueryDecoder.TEMPLATE_ID) {
-            hasSentQuery = true;
-            GatewayQueries.answerQuery(this, partitions, frame);
+            answerGatewayQuery(frame.decode(new GatewayQueryDecoder()).partition());
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
@@ -220,6 +220,14 @@ final class MemberConnection implements ConnectionHandler {
                             + ", but this gateway is cut off and may have missed a change");
         } else {
             reject(reason, 0);
+        }
+    }
+
+    private void answerGatewayQuery(int partition) {
+        hasSentQuery = true;
+        if (partition < partitions.size() && partitions.get(partition).hasResponsivePrimary()) {
+            connection.append(new GatewayOfferEncoder());
+            getMover().onOffer(account.session());
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
+import com.wakefield.wex.protocol.codec.GatewayQueryEncoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
@@ -125,8 +126,7 @@ final class MemberLogin {
     }
 
     void sendGatewayQuery(int missingPartition) {
-        GatewayQueries.sendQuery(
-                member.getConnection(), partitions, missingPartition, hasWaitingInput(missingPartition));
+        member.getConnection().append(new GatewayQueryEncoder()).partition(missingPartition);
     }
 
     void disconnect(String cause) {
@@ -272,7 +272,7 @@ final class MemberLogin {
         phase = Phase.ACCEPTED;
         pollTimer.cancel();
         streams.onLoginAccepted();
-        partitions.forEach(partition -> partition.getLogins().onAccepted(id));
+        partitions.forEach(partition -> partition.getLogins().onAccepted(id, isTrading));
         member.getConnection()
                 .append(new LoginAcceptedEncoder())
                 .session(id.session())

@@ -56,8 +56,13 @@ final class MemberMover {
         return getDelayNs(login) > 0;
     }
 
+    /** If each side of a split has some partitions, members alternate between them, so that they get all reports. */
     void sendGatewayQueries(int partition) {
-        logins.stream().filter(MemberLogin::forwardsQueries).forEach(login -> login.sendGatewayQuery(partition));
+        logins.stream()
+                .filter(MemberLogin::forwardsQueries)
+                .filter(login ->
+                        login.hasWaitingInput(partition) || loop.getNowNs() - login.getStartNs() >= MIN_DELAY_NS)
+                .forEach(login -> login.sendGatewayQuery(partition));
     }
 
     /**

@@ -5,6 +5,7 @@ import static com.wakefield.wex.gateway.TestExchange.TRADING_DAY;
 import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.SessionOptions;
@@ -150,18 +151,45 @@ class GatewayIsolationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldCrossASplitOnlyForARequestThatWaits(boolean isRefusing) {
-        TestMember member = logInAndEnterOrder(exchange.createOptions(1));
+    void shouldReportFillsFromBothSidesOfASplitWithinTheGracePeriod(boolean isRefusing) {
+        TestMember member = logInAndEnterOrder(exchange.createOptions(1).withCancelOnDisconnectMs(5_000));
+        member.enter(2, ZETA, Side.BUY, 100);
+        TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION);
         splitBetweenPartitions(isRefusing);
-        exchange.runForMs(10_000);
-        assertThat(member.getDisconnectCount()).isZero();
+        exchange.runForMs(20_000);
 
-        assertOrderIsCanceledWithinMs(member, 1_000);
-        member.getSession().cancel(1, ZETA);
-        exchange.runForMs(10_000);
+        for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
+            exchange.logIn(2, gatewayIndex).enter(1, gatewayIndex == 0 ? ZETA : ACME, Side.SELL, 100);
+        }
+        exchange.runForMs(5_000);
 
-        assertThat(member.getSession().getUnansweredCount()).isZero();
-        assertThat(member.getDisconnectCount()).isEqualTo(2);
+        assertThat(member.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED, FILLED, FILLED);
+        assertThat(dropCopy.getReportTypes()).isEqualTo(member.getReportTypes());
+        assertThat(member.getDisconnectCount()).isLessThan(17);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldMoveAMemberAlthoughThePrimaryIsOftenLate(boolean reachesOtherGateway) {
+        TestMember member = logInAndEnterOrder(exchange.createOptions(1));
+        TestMember otherMember = exchange.logIn(2, 1);
+        exchange.cutLinks(gateway, exchange.getReplicas(0));
+        if (!reachesOtherGateway) {
+            exchange.cutLinks(gateway, List.of(exchange.getGateway(1)));
+        }
+
+        member.getSession().cancel(1, ACME);
+        for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs++) {
+            if (elapsedMs % 500 == 0) {
+                exchange.pauseNodes(exchange.getReplicas(0));
+            } else if (elapsedMs % 500 == 100) {
+                exchange.resumePartition(0);
+            }
+            otherMember.getSession().cancel(1, ACME);
+            exchange.runForMs(1);
+        }
+
+        assertThat(member.getReportTypes()).containsExactly(ACCEPTED, CANCELED);
     }
 
     @Test

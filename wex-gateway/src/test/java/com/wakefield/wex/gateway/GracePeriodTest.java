@@ -16,6 +16,7 @@ import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import java.util.List;
@@ -107,6 +108,27 @@ class GracePeriodTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 1000, true", "3000, 0, false"})
+    void shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown(
+            int firstPeriodMs, int secondPeriodMs, boolean isCanceled) {
+        enterOrder(firstPeriodMs);
+
+        logInDuringOutageAndRestartGateways(secondPeriodMs, List.of(exchange.getGateway(0)));
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 122, message = "CANCELED")
+    void shouldApplyTheSettingOfALoginAfterAllGatewaysFailedWhileThePartitionWasDown() {
+        enterOrder(0);
+
+        logInDuringOutageAndRestartGateways(1_000, List.of(exchange.getGateway(0), exchange.getGateway(1)));
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, 1000", "0, 1100", "1, 1000", "1, 1100"})
     void shouldKeepTheOrdersWhenTheGatewayIsCutFromTheNextPrimary(int backupIndex, int idleMs) {
         enterOrder(1);
@@ -153,6 +175,16 @@ class GracePeriodTest {
         PlainMember member = new PlainMember(exchange, 1, 1, gracePeriodMs);
         member.enterOrder(ACME);
         return member;
+    }
+
+    private void logInDuringOutageAndRestartGateways(int gracePeriodMs, List<NodeConfig> gateways) {
+        exchange.pausePartition(0);
+        new PlainMember(exchange, 1, 2, gracePeriodMs);
+        exchange.runForMs(100);
+        gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
+        gateways.forEach(exchange::start);
+        exchange.resumePartition(0);
+        exchange.runForMs(8_000);
     }
 
     private RawConnection sendLogin(int loginNumber, int gracePeriodMs, int partition, long lastReportSequence) {
