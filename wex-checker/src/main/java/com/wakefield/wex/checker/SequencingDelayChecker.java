@@ -11,6 +11,7 @@ import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -28,6 +29,12 @@ final class SequencingDelayChecker implements HistoryListener {
     /** Histories of the second release have a FIX session's timestamps in whole seconds, which time nothing. */
     private static final long RELEASED_FIX_RESOLUTION_NS = SECONDS.toNanos(1);
 
+    /** Longer than a link remembers the round trips from which it estimates its path delay. */
+    private static final long LAG_WINDOW_NS = SECONDS.toNanos(1);
+
+    /** A generator that is further behind its schedule is overloaded, which says nothing about its host. */
+    private static final long MAX_DERIVED_TRANSIT_NS = MILLISECONDS.toNanos(250);
+
     private final Findings findings;
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
 
@@ -36,11 +43,22 @@ final class SequencingDelayChecker implements HistoryListener {
 
     private Flush nextFlush = new Flush();
 
+    /**
+     * The flushes of the last {@link #LAG_WINDOW_NS} whose lag no later one has reached, so the first has the highest.
+     */
+    private final ArrayDeque<Flush> laggingFlushes = new ArrayDeque<>();
+
     /** The limits of {@link HistoryListener#onFlush}. The deadline is infinite until that record. */
     private static final class Flush {
         long deadlineNs = Long.MAX_VALUE;
         long timeNs;
         int maxBacklogCount;
+        long earliestIntendedTimeNs = Long.MAX_VALUE;
+
+        /** Returns how late the generator itself was, which shows its host's pauses but no wait in the exchange. */
+        long getLagNs() {
+            return timeNs - Math.min(timeNs, earliestIntendedTimeNs);
+        }
     }
 
     private record Request(long intendedTimeNs, Flush flush, int backlogCount) {}
@@ -60,6 +78,7 @@ final class SequencingDelayChecker implements HistoryListener {
     public void onRequest(int sessionNumber, RequestDecoder request, long timeNs) {
         Session session = getSession(sessionNumber);
         session.lastRequestId = request.requestId();
+        nextFlush.earliestIntendedTimeNs = Math.min(nextFlush.earliestIntendedTimeNs, timeNs);
         session.unansweredRequests.put(
                 request.requestId(), new Request(timeNs, nextFlush, session.unansweredRequests.size()));
     }
@@ -67,7 +86,8 @@ final class SequencingDelayChecker implements HistoryListener {
     @Override
     public void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
         nextFlush.timeNs = timeNs;
-        nextFlush.deadlineNs = timeNs + maxTransitNs + MAX_QUEUED_NS;
+        long derivedTransitNs = Math.min(maxTransitNs + updateRecentLagNs(nextFlush), MAX_DERIVED_TRANSIT_NS);
+        nextFlush.deadlineNs = timeNs + Math.max(maxTransitNs, derivedTransitNs) + MAX_QUEUED_NS;
         nextFlush.maxBacklogCount = maxBacklogCount;
         nextFlush = new Flush();
     }
@@ -118,6 +138,18 @@ final class SequencingDelayChecker implements HistoryListener {
             offsetsByPartition.put(answer.partition(), offsetNs);
         }
         return offsetNs;
+    }
+
+    /** Returns the highest lag of {@code flush} and the recent ones. A link can take such a pause for distance. */
+    private long updateRecentLagNs(Flush flush) {
+        while (!laggingFlushes.isEmpty() && laggingFlushes.getLast().getLagNs() <= flush.getLagNs()) {
+            laggingFlushes.removeLast();
+        }
+        laggingFlushes.add(flush);
+        while (flush.timeNs - laggingFlushes.getFirst().timeNs > LAG_WINDOW_NS) {
+            laggingFlushes.removeFirst();
+        }
+        return laggingFlushes.getFirst().getLagNs();
     }
 
     private Session getSession(int sessionNumber) {

@@ -50,6 +50,23 @@ class SequencingDelayTest {
     }
 
     @Test
+    void shouldAllowAsLongAsTheClientItselfWasPausedOnlyForASecond() {
+        ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
+        run.advanceMs(20);
+        processAfterMs(order, 0);
+        processAfterMs(run.sendOrder(BUYER, 3, 100), 26);
+        processAfterMs(run.sendOrder(BUYER, 4, 100), 28);
+        run.advanceMs(1_000);
+        processAfterMs(run.sendOrder(BUYER, 5, 100), 8);
+
+        assertThat(run.checkWithoutJournals().violations())
+                .flatExtracting(Violations::examples)
+                .containsExactly(
+                        "request 4 of session 1 was ACCEPTED at least 28000 us after it was sent",
+                        "request 5 of session 1 was ACCEPTED at least 8000 us after it was sent");
+    }
+
+    @Test
     void shouldAllowAnOrderToWaitOutAStallOnceItIsSequenced() {
         ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
         recordFlush();

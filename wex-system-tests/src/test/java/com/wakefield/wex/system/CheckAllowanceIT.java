@@ -7,7 +7,6 @@ import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.checker.history.HistoryReader;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 class CheckAllowanceIT extends SystemTestBase {
     /** The simulator allows as much for transit as the limit itself, which is the largest margin for jitter. */
     @Test
-    @ExpectedFailure(bug = 22, message = "the transit allowance in ns")
     void shouldTimeOrdersOnLoopbackAsStrictlyAsTheSimulator() throws IOException {
         createCluster("--sessions 4 --set reserved_orders=1000");
         runWex("load --dir D --output O --profile steady --rate 100 --seconds 1 --no-warm-up");

@@ -131,8 +131,10 @@ public final class LoadOptions {
             names = "--max-transit-ms",
             paramLabel = "MS",
             description = "The network delay, above the lowest, that wex check allows an order besides its 5 ms "
-                    + "(default: ${DEFAULT-VALUE}, for one TCP retransmission).")
-    int maxTransitMs = 250;
+                    + "(default: " + SenderSettings.LOOPBACK_MAX_TRANSIT_MS + " on loopback, otherwise "
+                    + SenderSettings.REMOTE_MAX_TRANSIT_MS + ").")
+    @Nullable
+    Integer maxTransitMs;
 
     @Option(names = "--threads", paramLabel = "N", description = "Sending threads (default: by rate and cores).")
     @Nullable

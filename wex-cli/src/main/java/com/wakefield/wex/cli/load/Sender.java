@@ -141,7 +141,8 @@ final class Sender implements Runnable {
 
     /** An iteration of the loop ends with its writes. A later time than that only makes the check more lenient. */
     private void recordFlush() {
-        if (meter.getCount(Counter.SENT) > flushedCount && loop.getNowNs() >= nextFlushRecordNs) {
+        if (meter.getCount(Counter.SENT) > flushedCount
+                && Math.max(loop.getNowNs(), nextBatchNs) >= nextFlushRecordNs) {
             history.recordFlush(
                     MILLISECONDS.toNanos(settings.maxTransitMs()), MAX_TIMED_BACKLOG_COUNT, loop.refreshTime());
             flushedCount = meter.getCount(Counter.SENT);

@@ -15,6 +15,12 @@ record SenderSettings(
     /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
     static final int REMOTE_WRITE_INTERVAL_US = 250;
 
+    /** Loopback delivers within the write, which leaves only the largest jitter margin of a gateway's link. */
+    static final int LOOPBACK_MAX_TRANSIT_MS = 5;
+
+    /** One TCP retransmission, which neither a client nor its gateway can tell from a wait. */
+    static final int REMOTE_MAX_TRANSIT_MS = 250;
+
     private static final double TARGET_THREAD_UTILIZATION = 0.5;
 
     /** Chooses the values that {@code options} leave open, for this machine and its {@code sessions}. */
@@ -37,7 +43,7 @@ record SenderSettings(
                 spin,
                 requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
                 options.timeoutSeconds,
-                options.maxTransitMs,
+                requireNonNullElse(options.maxTransitMs, isLocal ? LOOPBACK_MAX_TRANSIT_MS : REMOTE_MAX_TRANSIT_MS),
                 options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
     }
 }
