@@ -12,6 +12,7 @@ Status: fixed.
 in another partition, and `next-day` accepts differences that only it can end.
 
 **Test.** `ConfigDistributionTest.shouldNeitherApplyNorServeUnpublishedEditsAfterARestart`.
+It fails if nodes load the editable files.
 
 **Cost.** A primary's alert no longer covers unpublished edits. `wex admin status` and a starting node warn of them, which `ReferenceDataIT`
 now expects in place of the primary's error.

@@ -11,5 +11,6 @@ Status: fixed.
 **Fix.** Once a journal has ended, `next-day` carries the published files into the new day, with the halt of a renamed symbol.
 
 **Test.** `InterruptedCommandsIT.shouldCarryChangesAfterTheEndOfTheDayIntoTheNextAndFinishItsResize`.
+It fails if `next-day` compares the files with an ended journal.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ Status: fixed.
 **Fix.** `ended-days.csv` records the previous day's size, so the first run and a repeat find the same added nodes.
 
 **Test.** `InterruptedCommandsIT.shouldCarryChangesAfterTheEndOfTheDayIntoTheNextAndFinishItsResize`.
+It fails if one answering node makes the repeat skip its set.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ Status: fixed.
 **Fix.** They come from the published copy.
 
 **Test.** `ConfigStoreTest.shouldKeepTheReplacedFileWhenItsEditIsPublishedFromTheSameDirectory`.
+It fails if the old files are read from the directory.
 
 **Cost.** None.

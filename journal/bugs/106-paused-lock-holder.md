@@ -12,5 +12,6 @@ Status: fixed.
 it, waits 2 s, and is otherwise done later.
 
 **Test.** `ConfigDistributionTest.shouldServeCommandsWhileASuspendedProcessHoldsTheLockOfTheDirectory`.
+With an unbounded wait for the lock, its clean-up hung; it now fails instead.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ Status: fixed.
 **Fix.** Nodes take accounts from the published copy (bug 25).
 
 **Test.** `ConfigDistributionTest.shouldNeitherApplyNorServeUnpublishedEditsAfterARestart`.
+It fails if only the accounts come from the editable file.
 
 **Cost.** None.

@@ -48,7 +48,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -282,18 +281,22 @@ class ConfigDistributionTest {
     }
 
     @Test
-    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void shouldServeCommandsWhileASuspendedProcessHoldsTheLockOfTheDirectory() {
         Path path = root.resolve("replica-0-0");
         LockFile lock =
                 LockFile.tryAcquire(path.resolve("config.lock"), TIMEOUT).orElseThrow();
-        try (lock;
-                AdminClient client = createClient(path)) {
-            Publication publication = client.publishConfig(draft -> addListing(draft, "NEW"));
+        // The lock is released after a timeout too, or stopping a node that waits for it would hang.
+        try (lock) {
+            assertTimeoutPreemptively(Duration.ofSeconds(120), () -> {
+                try (AdminClient client = createClient(path)) {
+                    Publication publication = client.publishConfig(draft -> addListing(draft, "NEW"));
 
-            assertThat(publication.nodes().failures()).isEmpty();
-            assertThat(listSymbols(hostsByName.get("replica-0-0").takeVersion().config()))
-                    .contains("NEW");
+                    assertThat(publication.nodes().failures()).isEmpty();
+                    assertThat(listSymbols(
+                                    hostsByName.get("replica-0-0").takeVersion().config()))
+                            .contains("NEW");
+                }
+            });
         }
 
         assertThat(listSymbols(new ConfigStore(path).loadVersion().config())).contains("NEW");
