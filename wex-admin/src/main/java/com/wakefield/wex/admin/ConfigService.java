@@ -68,7 +68,7 @@ public final class ConfigService {
         registry.register(ConfigOperations.READ, this::readFiles);
         registry.register(NodeCheck.QUERY, (username, files) -> {
             requireCurrentLogins(username);
-            return NodeCheck.checkFiles(files, version.directory().path(), runningNode);
+            return NodeCheck.checkFiles(files, version.directory(), runningNode);
         });
         // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
         int partition = node.kind() == NodeKind.REPLICA

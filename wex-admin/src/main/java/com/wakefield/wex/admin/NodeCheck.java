@@ -1,5 +1,6 @@
 package com.wakefield.wex.admin;
 
+import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.InputException;
@@ -9,7 +10,6 @@ import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,10 +36,10 @@ public record NodeCheck(boolean hasSameIdentity, List<String> listenErrors) {
                                 first.ports().get(service), second.ports().get(service)));
     }
 
-    static NodeCheck checkFiles(ConfigFiles files, Path clusterPath, NodeConfig node) {
+    static NodeCheck checkFiles(ConfigFiles files, ClusterDirectory directory, NodeConfig node) {
         ClusterFile file;
         try {
-            file = files.parseClusterFile(clusterPath);
+            file = files.parseClusterFile(directory.path());
         } catch (InputException e) {
             throw new OperationException("invalid configuration: " + e.getMessage(), e);
         }
@@ -47,6 +47,7 @@ public record NodeCheck(boolean hasSameIdentity, List<String> listenErrors) {
         for (Service service : node.ports().keySet()) {
             try {
                 file.tls().createServerContext(service);
+                file.tls().requireValidChange(directory.clusterFile().tls(), service, node.host());
                 if (service == Service.HTTP) {
                     file.tls().createClientContext(service);
                 }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.config;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
@@ -10,10 +11,14 @@ import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -24,6 +29,7 @@ import javax.net.ssl.TrustManagerFactory;
 public final class ServiceTls {
     private static final String TRUSTED_KEY = "trusted_certificates";
     private static final char[] NO_PASSWORD = {};
+    private static final int HANDSHAKE_BUFFER_LENGTH = 128 * 1024;
 
     private final PemFile certificateFile;
     private final PemFile privateKeyFile;
@@ -60,6 +66,45 @@ public final class ServiceTls {
 
     /** Returns a context that trusts only this service's certificates. It needs no private key. */
     public SSLContext createClientContext() {
+        return createClientContext(trustedFile);
+    }
+
+    /**
+     * Performs a handshake in memory, as a client of {@code host} that trusts the certificate itself unless
+     * {@code checksIssuer}.
+     */
+    void requireValidFor(String host, boolean checksIssuer) {
+        SSLEngine server = createServerContext().createSSLEngine();
+        server.setUseClientMode(false);
+        SSLEngine client = createClientContext(checksIssuer ? trustedFile : certificateFile)
+                .createSSLEngine(host, 0);
+        client.setUseClientMode(true);
+        SSLParameters parameters = client.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        client.setSSLParameters(parameters);
+        ByteBuffer toServer = ByteBuffer.allocate(HANDSHAKE_BUFFER_LENGTH);
+        ByteBuffer toClient = ByteBuffer.allocate(HANDSHAKE_BUFFER_LENGTH);
+        try {
+            int byteCount;
+            do {
+                byteCount = advanceHandshake(client, toClient, toServer) + advanceHandshake(server, toServer, toClient);
+            } while (byteCount > 0);
+        } catch (SSLException e) {
+            throw certificateFile.createError("a client of " + host + " would refuse it: " + e.getMessage());
+        }
+    }
+
+    /** Returns how many bytes {@code engine} has read and written. */
+    private static int advanceHandshake(SSLEngine engine, ByteBuffer input, ByteBuffer output) throws SSLException {
+        int readCount = engine.unwrap(
+                        input.flip(), ByteBuffer.allocate(engine.getSession().getApplicationBufferSize()))
+                .bytesConsumed();
+        input.compact();
+        Stream.generate(engine::getDelegatedTask).takeWhile(Objects::nonNull).forEach(Runnable::run);
+        return readCount + engine.wrap(ByteBuffer.allocate(0), output).bytesProduced();
+    }
+
+    private static SSLContext createClientContext(PemFile trustedFile) {
         try {
             KeyStore keyStore = createKeyStore();
             for (X509Certificate certificate : trustedFile.readCertificates()) {

@@ -34,6 +34,19 @@ public record TlsSettings(Map<Service, ServiceTls> services) {
         return Optional.ofNullable(services.get(service)).map(ServiceTls::createClientContext);
     }
 
+    /**
+     * Throws an {@link InputException} if {@code service} has other files than in {@code oldSettings}, and clients of
+     * {@code host} would refuse them.
+     */
+    public void requireValidChange(TlsSettings oldSettings, Service service, String host) {
+        ServiceTls table = services.get(service);
+        ServiceTls oldTable = oldSettings.services.get(service);
+        if (table != null && (oldTable == null || !oldTable.formatKeys().equals(table.formatKeys()))) {
+            // Nodes are clients only of each other's HTTP ports, so a host may lack the other trusted certificates.
+            table.requireValidFor(host, service == Service.HTTP);
+        }
+    }
+
     /** Returns the address of {@code path} on the HTTP port of {@code node}. */
     public URI getHttpUri(NodeConfig node, String path) {
         String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();

@@ -83,14 +83,20 @@ public final class NodeServer {
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
         Optional<ReplicaOptions> recoveredAs = Optional.empty();
         while (!stopRequest.isDone()) {
+            ConfigVersion version = admin.getVersion();
+            if (!version.directory().getDataRoot().equals(directory.getDataRoot())) {
+                // After an edit of data_root, the day that has ended stays in the old one.
+                recordDataRoot(directory, version.config().day());
+                openDataDirectory(directory).moveEarlierDay(version.config().day());
+            }
+            directory = version.directory();
             // The directory may have been deleted, and the lock file with it.
             dataLock.close();
-            dataLock = lockDataDirectory(dataDirectory);
-            ConfigVersion version = admin.getVersion();
+            dataLock = lockDataDirectory(directory.getDataDirectory(startedNode));
             Optional<NodeConfig> nodeConfig = NodeRunner.findSameNode(version, startedNode);
             if (nodeConfig.isEmpty()) {
                 LOG.warn("the cluster no longer has a node {} on host {}", name, startedNode.host());
-                openDataDirectory(version).moveEarlierDay(version.config().day());
+                openDataDirectory(directory).moveEarlierDay(version.config().day());
                 break;
             }
             admin.setRunningNode(nodeConfig.get());
@@ -107,13 +113,9 @@ public final class NodeServer {
     }
 
     private void prepareDataDirectory(ConfigVersion version, NodeConfig node) {
-        DataDirectory directory = openDataDirectory(version);
+        DataDirectory directory = openDataDirectory(version.directory());
         DataIdentity identity = DataIdentity.forNode(version.config(), node);
-        if (node.kind().isReplicated()) {
-            IdentityFile.read(new FileSystemDisk(version.directory().getDataDirectory(node)))
-                    .filter(stored -> stored.day().precedes(identity.day()))
-                    .ifPresent(stored -> recordDataRoot(version.directory(), stored.day()));
-        }
+        recordDataRoot(version.directory(), identity.day());
         switch (node.kind()) {
             case REPLICA -> directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
             case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
@@ -121,7 +123,16 @@ public final class NodeServer {
         }
     }
 
-    private void recordDataRoot(ClusterDirectory directory, ClusterDay pastDay) {
+    /**
+     * Makes the directory of the day whose data this replica has, if that is before {@code day}, name its data root.
+     */
+    private void recordDataRoot(ClusterDirectory directory, ClusterDay day) {
+        ClusterDay pastDay = IdentityFile.read(new FileSystemDisk(directory.getDataDirectory(startedNode)))
+                .map(DataIdentity::day)
+                .orElse(day);
+        if (!startedNode.kind().isReplicated() || !pastDay.precedes(day)) {
+            return;
+        }
         try {
             store.tryUpdateEditableFiles(ConfigStore.LOCK_TIMEOUT);
             PastDays.setDataRoot(directory, pastDay.tradingDay());
@@ -130,10 +141,10 @@ public final class NodeServer {
         }
     }
 
-    private DataDirectory openDataDirectory(ConfigVersion version) {
+    private DataDirectory openDataDirectory(ClusterDirectory directory) {
         return new DataDirectory(
-                new FileSystemDisk(version.directory().getDataDirectory(startedNode)),
-                new FileSystemDisk(version.directory().getDataRoot()),
+                new FileSystemDisk(directory.getDataDirectory(startedNode)),
+                new FileSystemDisk(directory.getDataRoot()),
                 startedNode.name(),
                 LogSizes.DEFAULTS);
     }

@@ -140,6 +140,38 @@ class MaintenanceGuardsIT extends SystemTestBase {
     }
 
     @Test
+    void shouldKeepTheEndedDayInTheOldDataRootAfterAnEdit() {
+        createCluster(OPTIONS);
+        int endingDay = loadClusterConfig().tradingDay();
+        runWex("admin close --dir D");
+        Path file = workingDirectory.resolve("D/cluster.toml");
+        ClusterFile.read(file).withDataRoot(Path.of("new-root")).write(file);
+        runWex("admin publish-config --dir D");
+
+        runWex("admin next-day --dir D --confirm 2999-01-02");
+
+        assertThat(runWex("journal verify --dir D/days/" + endingDay))
+                .containsPattern("journal: [1-9]\\d* intact records");
+        assertThat(workingDirectory.resolve("D/new-root/replica-0-0/node.lock")).exists();
+    }
+
+    @Test
+    void shouldPublishOnlyACertificateThatNamesEveryHost() throws IOException {
+        createCluster(OPTIONS);
+        runWex("admin add-node gateway-1 --dir D --kind gateway --host 127.0.0.2");
+        Path file = workingDirectory.resolve("D/cluster.toml");
+        TextFiles.write(
+                file,
+                TextFiles.read(file)
+                        + TestCertificate.generate(workingDirectory).formatTable("http"));
+
+        startWex("admin publish-config --dir D").expectFailure("gateway-1", "127.0.0.2");
+
+        // The nodes use TLS only after their restart.
+        waitForNodes(5, hasField("ready", true));
+    }
+
+    @Test
     void shouldAuditAFailedAdditionOfANodeAndCorrectItsPorts() throws IOException {
         createCluster(OPTIONS);
         String command = "admin add-node gateway-1 --dir D --kind gateway --host 127.0.0.2 --base-port ";

@@ -68,8 +68,9 @@ final class NodeChecks {
     private static void requireUsablePorts(Map<NodeConfig, NodeCheck> checks) {
         checks.forEach((node, check) -> {
             if (!check.listenErrors().isEmpty()) {
-                throw new IllegalArgumentException(node.name() + " would exit at its next start or trading day: "
-                        + check.listenErrors().get(0));
+                throw new IllegalArgumentException(
+                        node.name() + " would exit or be unusable at its next start or trading day: "
+                                + check.listenErrors().get(0));
             }
         });
     }

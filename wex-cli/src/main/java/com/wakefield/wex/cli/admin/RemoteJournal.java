@@ -57,8 +57,9 @@ final class RemoteJournal implements ConnectionHandler {
             }
             failures.add(source.name() + ": " + journal.failure);
         }
-        throw new IllegalStateException("cannot read the journal of partition " + replica.partition()
-                + " past position " + journal.position + " (" + failures + "); repeat the command");
+        throw new IllegalStateException(
+                "cannot read the journal of partition " + replica.partition() + " past position " + journal.position
+                        + " (" + failures + "); check that their archives are mounted, and repeat the command");
     }
 
     private void readFrom(NodeConfig replica, String secret, Duration idleTimeout) {

@@ -29,9 +29,13 @@ public final class HealthClient {
 
     /** Returns nothing if no node answers. Throws if the server's certificate is not trusted or names another host. */
     public Optional<Health> fetchHealth(NodeConfig node) throws CertificateException {
+        return fetchHealth(node, tls);
+    }
+
+    private Optional<Health> fetchHealth(NodeConfig node, TlsSettings settings) throws CertificateException {
         try {
             HttpURLConnection connection =
-                    openConnection(tls.getHttpUri(node, Health.PATH).toURL());
+                    openConnection(settings.getHttpUri(node, Health.PATH).toURL());
             boolean ready = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
             try (InputStream body = ready ? connection.getInputStream() : connection.getErrorStream()) {
                 return body == null
@@ -42,7 +46,8 @@ public final class HealthClient {
             if (e.getCause() instanceof CertificateException cause) {
                 throw cause;
             }
-            return Optional.empty();
+            // A node uses a new TLS table only after its restart. The request has no secret.
+            return settings.isEnabled(Service.HTTP) ? fetchHealth(node, TlsSettings.NONE) : Optional.empty();
         }
     }
 
