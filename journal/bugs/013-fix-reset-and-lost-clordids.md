@@ -14,7 +14,7 @@ journal and echo, so no native message or file changes. A restarted shard replay
 ClOrdID and as a name of its order. A collision can refuse a new ClOrdID, but never admits a repeat.
 
 An order is not forwarded before that replay. A restarted shard looks like a new day until a partition answers, so an order for a partition
-that the session has never reached gets ReasonCode 107 instead of busy. Once the loss is known, every order does until all partitions are replayed.
+that the session has never reached gets busy, or ReasonCode 107 with PossResend (bug 303). Once the loss is known, every order gets 107 until all partitions are replayed.
 
 A recovery from a surviving journal was not built: that journal can lack the newest ClOrdIDs, and there may be none.
 
@@ -27,5 +27,5 @@ bytes in a partition's journal and in its stored answer. After a loss of the jou
 in all partitions.
 
 Three limits remain after such a loss. A cancel is never refused, so one that is repeated before the replay ends runs again. A ClOrdID that
-no partition has seen, such as one that the shard answered with busy, can take effect for the first time unless it has PossResend. And the
+no partition has seen, such as one that the shard answered with busy, can take effect for the first time, unless it is an order with PossResend. And the
 requests from before a mid-day upgrade have no digest.

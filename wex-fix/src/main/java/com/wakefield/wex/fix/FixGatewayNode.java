@@ -223,7 +223,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         @Override
         public int getPriority() {
             // A partition matters to every session, and an old message only to some.
-            return 2 * reachability.getPartitionCount() + (blockLoader.isStalled() ? 0 : 1);
+            return 4 * reachability.getPartitionCount() + (blockLoader.isStalled() ? 0 : 2);
         }
 
         @Override

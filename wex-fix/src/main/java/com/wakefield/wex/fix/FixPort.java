@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.fix.session.SocketProxy;
 import com.wakefield.wex.transport.ArrivalEstimator;
+import com.wakefield.wex.transport.ConnectProbe;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
@@ -51,6 +52,11 @@ final class FixPort {
     private @Nullable Endpoint primaryEndpoint;
     private long primarySeenNs;
 
+    /** From the start of a proxy until the primary's port has accepted a connection. */
+    private @Nullable ConnectProbe primaryProbe;
+
+    private long probeStartNs;
+
     /** Reads nothing, so the member's first bytes stay in the socket for the next handler. */
     private record WaitingSocket(Socket socket, ArrivalEstimator arrivalEstimator, long deadlineNs)
             implements Socket.Handler {
@@ -90,6 +96,7 @@ final class FixPort {
     void closeProxies() {
         proxies.forEach(SocketProxy::close);
         proxies.clear();
+        stopProbe();
     }
 
     /** QuickFIX/J returns to its first host after each successful connect, so only a refusal makes it try the next. */
@@ -124,13 +131,36 @@ final class FixPort {
         while (!waitingSockets.isEmpty() && tryDispatch(waitingSockets.peek(), primary)) {
             waitingSockets.remove();
         }
-        if (listener == null && (route.isPrimary() || primary.isPresent())) {
+        if (!pollPrimaryPort()) {
+            stopListening();
+        } else if (listener == null && (route.isPrimary() || primary.isPresent())) {
             listener = loop.getNetwork().listen(endpoint, this::accept);
         }
-        if (listener == null || !waitingSockets.isEmpty()) {
+        if (listener == null || !waitingSockets.isEmpty() || primaryProbe != null) {
             pollTimer.schedule(WAITING_POLL_INTERVAL_NS);
         } else if (!proxies.isEmpty()) {
             pollTimer.schedule(PROXY_POLL_INTERVAL_NS);
+        }
+    }
+
+    /** Returns false while the primary's port is unreachable. The replication link can work nevertheless. */
+    private boolean pollPrimaryPort() {
+        if (primaryProbe == null || primaryProbe.getResult() == ConnectProbe.Result.ACCEPTED) {
+            stopProbe();
+            return true;
+        }
+        primaryProbe.poll();
+        boolean hasTimedOut = loop.getNowNs() - probeStartNs > PRIMARY_TIMEOUT_NS;
+        if (hasTimedOut && listener != null) {
+            LOG.warn("closing the FIX port until the primary's at {} accepts connections", primaryEndpoint);
+        }
+        return !hasTimedOut;
+    }
+
+    private void stopProbe() {
+        if (primaryProbe != null) {
+            primaryProbe.close();
+            primaryProbe = null;
         }
     }
 
@@ -145,6 +175,10 @@ final class FixPort {
         } else if (primary.isPresent()) {
             waiting.enableReading();
             proxies.add(new SocketProxy(loop, socket, waiting.arrivalEstimator(), primary.get()));
+            if (primaryProbe == null) {
+                primaryProbe = new ConnectProbe(loop, primary.get());
+                probeStartNs = loop.getNowNs();
+            }
         } else if (loop.getNowNs() >= waiting.deadlineNs()) {
             socket.close();
             stopListening();

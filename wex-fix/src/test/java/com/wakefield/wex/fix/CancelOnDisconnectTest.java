@@ -4,16 +4,21 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CancelOnDisconnectTest {
     private final TestExchange exchange = new TestExchange();
@@ -94,7 +99,7 @@ class CancelOnDisconnectTest {
 
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::crash);
 
-        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 8_000L);
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(2_500L, 5_500L);
         assertThat(cancelReasons).containsExactly(Reason.DISCONNECTED);
     }
 
@@ -133,7 +138,6 @@ class CancelOnDisconnectTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 16, message = "time until the cancel")
     void shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown() {
         enterOrderWithGracePeriod(1_000);
 
@@ -141,11 +145,64 @@ class CancelOnDisconnectTest {
 
         assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs()))
                 .as("time until the cancel")
-                .isLessThan(1_100);
+                .isBetween(1_000L, 1_099L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCancelNothingWhileOnlyTheOrderGatewaysAreDown(boolean hasFirewall) {
+        for (NodeConfig replica : exchange.getConfig().getNodes(NodeKind.REPLICA)) {
+            for (NodeConfig node : exchange.getConfig().getFixGateways(0)) {
+                exchange.getSimulation()
+                        .getNetwork()
+                        .getLink(replica.host(), node.host())
+                        .setRefusing(hasFirewall);
+            }
+            exchange.killAndRestart(replica);
+        }
+        exchange.waitUntilReady();
+        enterOrderWithGracePeriod(100);
+        exchange.runForMs(1_000);
+        List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+
+        exchange.getProcesses(gateways).forEach(SimulatedProcess::crash);
+        exchange.runForMs(3_000);
+        gateways.forEach(exchange::startNode);
+        exchange.runForMs(10_000);
+
+        assertThat(cancelReasons).isEmpty();
+    }
+
+    @Test
+    void shouldStartTheGracePeriodTwoSecondsAfterTheMembersBackupGoesSilent() {
+        NodeConfig backup = exchange.getFixGateways(Node.Role.BACKUP).get(0);
+        enterOrderWithGracePeriod(1_000, backup);
+
+        exchange.getProcess(backup).pause();
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(3_000L, 3_600L);
+    }
+
+    @Test
+    void shouldKeepAProxiedMemberThatDoesNotRead() {
+        TestInitiator member = enterOrderWithGracePeriod(
+                100, exchange.getFixGateways(Node.Role.BACKUP).get(0));
+        member.getConnection().setReadEnabled(false);
+
+        IntStream.range(0, 10_000).forEach(index -> member.send("35=H|11=A|55=ACME|54=1"));
+        exchange.runForMs(10_000);
+
+        assertThat(cancelReasons).isEmpty();
     }
 
     private TestInitiator enterOrderWithGracePeriod(int gracePeriodMs) {
-        TestInitiator member = exchange.connect("fix-1");
+        return enterOrderWithGracePeriod(gracePeriodMs, exchange.getFixPrimary());
+    }
+
+    private TestInitiator enterOrderWithGracePeriod(int gracePeriodMs, NodeConfig node) {
+        TestInitiator member =
+                new TestInitiator(exchange, exchange.getAccount("fix-1").credentials());
+        member.connect(node);
         member.sendLogon("5006=" + gracePeriodMs);
         member.expectMessage("35=A|5006=" + gracePeriodMs);
         member.enterOrder("11=A");

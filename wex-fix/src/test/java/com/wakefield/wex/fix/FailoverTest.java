@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -232,6 +234,39 @@ class FailoverTest {
 
         member.expectMessage("150=4|37=1000");
         member.expectMessage("35=r|533=1");
+    }
+
+    /** An upgrade ignores the snapshots too. */
+    @Test
+    void shouldRebuildTheMessagesWithoutSnapshotsWhileTheArchiveIsReadOnly() {
+        List<NodeConfig> nodes = exchange.getConfig().getFixGateways(0);
+        List<SimulatedDisk> archives = nodes.stream()
+                .map(node -> exchange.getDisk(node).mountSubdirectory("archive"))
+                .toList();
+        TestInitiator member = exchange.logOn("fix-1");
+        int reportCount = 4_000;
+        for (int index = 0; index < reportCount; index++) {
+            member.send("35=H|55=ACME|54=1|11=" + index);
+            member.expectMessage("150=I");
+        }
+        member.getConnection().close();
+        exchange.waitUntilPolled(() -> archives.stream()
+                .allMatch(archive -> archive.listFiles().stream().anyMatch(name -> name.startsWith("output"))));
+        archives.forEach(archive -> archive.setReadOnly(true));
+        exchange.getProcesses(nodes).forEach(SimulatedProcess::crash);
+        for (NodeConfig node : nodes) {
+            SimulatedDisk disk = exchange.getDisk(node);
+            disk.listFiles().stream()
+                    .filter(name -> name.startsWith("snapshot"))
+                    .forEach(disk::delete);
+            exchange.startNode(node);
+        }
+        exchange.waitUntilReady();
+
+        member.logOnWithReset();
+
+        IntStream.range(0, reportCount).forEach(index -> member.expectMessage("150=I|97=Y|11=" + index));
+        member.enterOrder("11=A");
     }
 
     @Test

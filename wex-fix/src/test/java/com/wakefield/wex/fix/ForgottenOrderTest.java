@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,10 +34,7 @@ class ForgottenOrderTest {
         String orderId = member.expectMessage("150=F").get(FIX44Tags.OrderID);
         member.sendOrder("11=rejected|55=NONE");
         member.expectMessage("150=8");
-        for (int index = 0; index < 4_100; index++) {
-            member.enterOrder("59=3|11=" + index);
-            member.expectMessage("150=4");
-        }
+        closeManyOrders();
 
         member.sendOrder("11=filled|97=Y");
         member.expectMessage("150=I|11=filled|39=2|38=100|14=100|151=0|6=10.000000|37=" + orderId);
@@ -46,6 +44,22 @@ class ForgottenOrderTest {
         member.expectMessage("150=8|5002=101|39=4|14=0");
         member.sendOrder("11=rejected");
         member.expectMessage("150=8|5002=101|39=8");
+    }
+
+    @Test
+    void shouldAnswerTheRetryOfASecondReplaceWithTheFinalState() {
+        member.enterOrder("11=A");
+        for (String ids : List.of("11=B|41=A", "11=C|41=B")) {
+            member.sendOrder("35=G|" + ids);
+            member.expectMessage("150=5");
+        }
+        exchange.logOn("fix-2").enterOrder("11=offer|54=2");
+        member.expectMessage("150=F");
+        closeManyOrders();
+
+        member.sendOrder("35=G|11=C|41=B|97=Y");
+
+        member.expectMessage("35=9|5002=101|39=2|37=1000");
     }
 
     @Test
@@ -115,6 +129,13 @@ class ForgottenOrderTest {
         member.sendOrder("11=A");
 
         member.expectMessage("150=8|11=A|5002=101|39=0");
+    }
+
+    private void closeManyOrders() {
+        for (int index = 0; index < 4_100; index++) {
+            member.enterOrder("59=3|11=" + index);
+            member.expectMessage("150=4");
+        }
     }
 
     private void enterOrderAndLoseJournal() {

@@ -6,6 +6,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Node;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,25 @@ class PrimaryReachabilityTest {
         network.partition(primary.host(), gateways.get(1).host());
 
         verifyCancelAfterHandover();
+    }
+
+    @Test
+    void shouldCancelIfOnlyABackupThatIsCutOffFromThePrimaryReachesAGateway() {
+        member.enterOrder("11=A");
+        List<NodeConfig> backups = exchange.getFixGateways(Node.Role.BACKUP);
+        for (NodeConfig node : List.of(primary, backups.get(0))) {
+            gateways.forEach(gateway -> network.partition(node.host(), gateway.host()));
+        }
+        network.partition(primary.host(), backups.get(1).host());
+
+        member.send("35=F|11=B|41=A");
+        exchange.runForMs(6_000);
+
+        assertThat(exchange.getFixPrimary()).isEqualTo(backups.get(1));
+        member.reconnect();
+        member.sendLogon("789=3");
+        member.expectMessage("35=A");
+        member.expectMessage("150=4|11=B");
     }
 
     @ParameterizedTest

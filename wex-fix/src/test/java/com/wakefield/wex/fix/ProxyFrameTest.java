@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProxyFrameTest {
     private static final int DATA = 0;
     private static final int PROBE = 1;
+    private static final int HEARTBEAT = 3;
 
     private final TestExchange exchange = new TestExchange();
     private final TestInitiator peer = exchange.connect("fix-1");
@@ -21,7 +22,7 @@ class ProxyFrameTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {DATA, PROBE})
+    @ValueSource(ints = {DATA, PROBE, HEARTBEAT})
     void shouldCloseAConnectionThatFloodsEmptyFrames(int type) {
         peer.sendBytes(formatFrame(type).repeat(1_000));
 

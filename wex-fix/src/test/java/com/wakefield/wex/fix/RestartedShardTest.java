@@ -2,6 +2,7 @@ package com.wakefield.wex.fix;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ class RestartedShardTest {
         member.send("35=H|11=A|55=ACME|54=1");
         member.expectMessage("150=I|11=A|39=0");
         member.send("35=F|11=new cancel|41=replace");
-        member.expectMessage("150=4|11=new cancel|41=A");
+        member.expectMessage("150=4|11=new cancel|41=replace");
     }
 
     @Test
@@ -128,7 +129,7 @@ class RestartedShardTest {
             member.expectMessage("150=8|11=Z|5002=107");
         }
         member.send("35=H|11=Z|55=ZETA|54=1");
-        member.expectMessage("150=I|5002=102");
+        member.expectMessage("150=I|5002=107");
 
         getReplicaProcesses(1).forEach(SimulatedProcess::resume);
         member.expectMessage("150=0");
@@ -136,9 +137,64 @@ class RestartedShardTest {
         member.expectMessage("150=I|11=Z|39=0");
     }
 
+    @Test
+    void shouldHoldTheCancelOfAnUnknownOrderUntilTheReplayEnds() {
+        member.enterOrder("11=Z|55=ZETA");
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+        restartShardAndReadEvents(0);
+
+        member.send("35=F|11=cancel|41=Z");
+        member.send("35=F|11=mistyped|41=none");
+        member.sendOrder("35=G|11=replace|41=Z|55=ZETA");
+        member.expectMessage("35=9|11=replace|5002=107");
+        exchange.killAndRestart(exchange.getConfig().getNodes(NodeKind.GATEWAY).get(0));
+        exchange.killAndRestart(exchange.getConfig().getNodes(NodeKind.GATEWAY).get(1));
+        exchange.runForMs(5_000);
+        member.expectSilence();
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+
+        member.expectMessage("150=0");
+        member.expectMessage("35=9|11=mistyped|5002=102");
+        member.expectMessage("150=4|11=cancel|41=Z");
+    }
+
+    @Test
+    void shouldReplaceAnEarlierShortSale() {
+        member.enterOrder("11=A|54=5");
+        restartShardAndReadEvents(1);
+
+        for (String change : List.of("54=1", "54=5|59=3", "54=5|5005=0")) {
+            member.sendOrder("35=G|41=A|11=" + member.nextSeqNum + "|" + change);
+            member.expectMessage("35=9|41=A|5002=105");
+        }
+        member.sendOrder("35=G|11=B|41=A|54=5|38=50");
+
+        member.expectMessage("150=5|11=B|41=A|38=50");
+    }
+
+    @Test
+    void shouldLearnTheClOrdIdsThatRestoredDisksLack() {
+        List<NodeConfig> nodes = exchange.getConfig().getFixGateways(0);
+        exchange.runForMs(1_000);
+        List<SimulatedDisk.Image> images =
+                nodes.stream().map(node -> exchange.getDisk(node).createImage()).toList();
+        member.enterOrder("11=A");
+        exchange.getProcesses(nodes).forEach(SimulatedProcess::crash);
+        nodes.forEach(node -> exchange.getDisk(node).restoreImage(images.get(nodes.indexOf(node))));
+        nodes.forEach(exchange::startNode);
+        exchange.waitUntilReady();
+        member.logOnWithReset();
+        member.expectMessage("150=0");
+
+        member.enterOrder("11=B");
+        member.sendOrder("11=A");
+
+        member.expectMessage("150=8|11=A|5002=101|39=0");
+    }
+
     /** Each failed connection takes a login number, so no partition refuses the first login as stale. */
     @Test
-    void shouldNotAnswerBusyForAPartitionThatHasNeverBeenReplayed() {
+    void shouldNotAnswerBusyToAResendForAPartitionThatHasNeverBeenReplayed() {
         member.enterOrder("11=Z|55=ZETA");
         exchange.restartFixShardWithEmptyDisks();
         List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
@@ -149,9 +205,19 @@ class RestartedShardTest {
         exchange.runForMs(5_000);
         member.enterOrder("11=A");
 
-        member.sendOrder("11=Z|55=ZETA");
+        member.sendOrder("11=Z|55=ZETA|97=Y");
 
         member.expectMessage("150=8|11=Z|5002=107");
+    }
+
+    @Test
+    void shouldAnswerBusyOnAnOrdinaryDayIfAPartitionIsDownAtTheFirstLogon() {
+        getReplicaProcesses(1).forEach(SimulatedProcess::crash);
+        TestInitiator other = exchange.logOn("fix-2");
+
+        other.sendOrder("11=Z|55=ZETA");
+
+        other.expectMessage("150=8|5002=100");
     }
 
     private List<SimulatedProcess> getReplicaProcesses(int partition) {

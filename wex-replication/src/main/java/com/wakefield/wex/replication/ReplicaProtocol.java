@@ -195,7 +195,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .stateHash(storage.getApplier().getStateMachine().getStateHash())
                 .divergentPeerCount((short) divergenceDetector.getDivergentPeerCount())
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
-                .priority(listener.getPriority())
+                .priority(computeAnnouncedPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
@@ -203,6 +203,22 @@ final class ReplicaProtocol implements PeerSet.Handler {
         if (draining) {
             connection.append(new DrainNoticeEncoder());
         }
+    }
+
+    /** A node that reaches a better one ranks just below it, so that a primary can hand over in two steps. */
+    private int computeAnnouncedPriority() {
+        int priority = listener.getPriority();
+        for (int index = 0; index < peerSet.getPeers().size(); index++) {
+            Peer peer = peerSet.getPeers().get(index);
+            // An odd priority is itself derived from another node's.
+            if (peer.getPriority() % 2 == 0
+                    && peer.isAlive(loop.getNowNs())
+                    && peer.hasRole(ReplicaRole.BACKUP)
+                    && !peer.isDraining()) {
+                priority = Math.max(priority, peer.getPriority() - 1);
+            }
+        }
+        return priority;
     }
 
     @Override

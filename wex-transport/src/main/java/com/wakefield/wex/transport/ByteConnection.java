@@ -83,6 +83,10 @@ public final class ByteConnection {
         return readFull;
     }
 
+    public boolean isReadEnabled() {
+        return readEnabled;
+    }
+
     /** Pauses or resumes reading, to apply TCP backpressure. */
     public void setReadEnabled(boolean enabled) {
         if (readEnabled != enabled && !closed) {

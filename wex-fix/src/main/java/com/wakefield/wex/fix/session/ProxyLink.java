@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
+import com.wakefield.wex.transport.Timer;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * uint8   version, which starts neither a FIX message nor a TLS record
- * uint8   type: data, probe or probe reply
+ * uint8   type: data, probe, probe reply or heartbeat
  * uint16  payload length
  * uint16  queuedUs: how long the data, or the probe that is answered, has waited at the sender
  * int64   timeNs, on the primary's monotonic clock: when the data should arrive, or when the reply was sent
@@ -32,6 +33,7 @@ final class ProxyLink implements LinkProber.Link {
     private static final byte DATA = 0;
     private static final byte PROBE = 1;
     private static final byte PROBE_REPLY = 2;
+    private static final byte HEARTBEAT = 3;
     private static final int HEADER_LENGTH = 14;
     private static final int MAX_PAYLOAD_LENGTH = Character.MAX_VALUE;
     private static final long NO_TIME = Long.MAX_VALUE;
@@ -46,6 +48,12 @@ final class ProxyLink implements LinkProber.Link {
     private static final int MAX_INITIAL_PROBE_COUNT = 8;
     private static final long MIN_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
 
+    /** Probes cannot serve as heartbeats: they stop while a proxy reads no replies, because its member is slow. */
+    private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(250);
+
+    /** Time is counted in intervals, so that a pause of the primary is not taken for the proxy's silence. */
+    private static final int MAX_SILENT_INTERVAL_COUNT = 9;
+
     private final EventLoop loop;
     private final ByteConnection connection;
     private final ArrivalEstimator arrivalEstimator;
@@ -53,6 +61,9 @@ final class ProxyLink implements LinkProber.Link {
     private final LinkProber prober;
     private final ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
     private final ByteBuffer payload;
+    private final Timer heartbeatTimer;
+    private boolean isProxyEnd;
+    private int silentIntervalCount;
     private int remainingLength;
     private long queuedNs;
     private long expectedArrivalNs = NO_TIME;
@@ -75,6 +86,8 @@ final class ProxyLink implements LinkProber.Link {
         this.nextProbeNs = loop.getNowNs() - MAX_INITIAL_PROBE_COUNT * MIN_PROBE_INTERVAL_NS;
         this.prober = new LinkProber(loop, this, () -> {});
         this.payload = ByteBuffer.allocate(inputCapacity);
+        this.heartbeatTimer = loop.createTimer(this::onHeartbeatInterval);
+        heartbeatTimer.schedule(HEARTBEAT_INTERVAL_NS);
     }
 
     static boolean isFrameStart(byte firstByte) {
@@ -83,6 +96,7 @@ final class ProxyLink implements LinkProber.Link {
 
     /** Call this at the proxy's end, which needs the primary's clock. */
     void startProbes() {
+        isProxyEnd = true;
         prober.start();
     }
 
@@ -110,6 +124,7 @@ final class ProxyLink implements LinkProber.Link {
     /** Consumes {@code input} apart from an incomplete header. An invalid header closes the connection. */
     void decodeInput(ByteBuffer input) {
         lastInputNs = loop.getNowNs();
+        silentIntervalCount = 0;
         hasReadProbe = false;
         while (!connection.isClosed() && input.remaining() >= (remainingLength > 0 ? 1 : HEADER_LENGTH)) {
             if (remainingLength > 0) {
@@ -133,6 +148,18 @@ final class ProxyLink implements LinkProber.Link {
         return lastInputNs;
     }
 
+    private void onHeartbeatInterval() {
+        if (isProxyEnd) {
+            appendHeader(HEARTBEAT, 0, 0, 0);
+            connection.flush();
+        } else if (connection.isReadEnabled() && ++silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
+            connection.close();
+        }
+        if (!connection.isClosed()) {
+            heartbeatTimer.schedule(HEARTBEAT_INTERVAL_NS);
+        }
+    }
+
     private boolean tryDecodeHeader(ByteBuffer input) {
         byte type = input.get();
         int length = input.getChar();
@@ -147,6 +174,8 @@ final class ProxyLink implements LinkProber.Link {
             nextProbeNs += MIN_PROBE_INTERVAL_NS;
             appendHeader(PROBE_REPLY, 0, loop.getNowNs() - arrivalEstimator.getArrivalNs(), loop.getNowNs());
             connection.flush();
+        } else if (type == HEARTBEAT && loop.getNowNs() >= nextProbeNs) {
+            nextProbeNs += MIN_PROBE_INTERVAL_NS;
         } else if (type == PROBE_REPLY && prober.isAwaitingReply()) {
             prober.onReply(timeNs, waitNs, arrivalEstimator.getArrivalNs());
         } else {

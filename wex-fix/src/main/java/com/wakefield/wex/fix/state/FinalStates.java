@@ -8,8 +8,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /**
- * How the orders ended that have left an {@link OrderTable}, by the key of their first ClOrdID. Each has two bits in a
- * word that consecutive keys share, and one with fills also has a record.
+ * How the orders ended that have left an {@link OrderTable}, by the keys of their ClOrdIDs. Each key has two bits in a
+ * word that consecutive keys share, and an order with fills also has a record.
  */
 final class FinalStates {
     private static final int ORDER_ID_OFFSET = 0;
@@ -34,19 +34,26 @@ final class FinalStates {
         this.fillRecordsByKey = LongTable.createMap(arena, hashSeed);
     }
 
-    void add(long key, FixOrderDecoder order) {
-        long statusBits = STATUSES.indexOf(order.status());
+    /** Returns the argument of {@link #add} for all keys of {@code order}. */
+    long createFillRecord(FixOrderDecoder order) {
+        if (order.filledQuantity() == 0) {
+            return Arena.NULL;
+        }
+        long address = arena.allocate(RECORD_LENGTH);
+        arena.putLong(address + ORDER_ID_OFFSET, order.firstExchangeOrderId());
+        arena.putLong(address + NOTIONAL_OFFSET, order.filledNotional());
+        arena.putLong(address + QUANTITIES_OFFSET, ((long) order.quantity() << Integer.SIZE) | order.filledQuantity());
+        return address;
+    }
+
+    void add(long key, byte status, long fillRecord) {
+        long statusBits = STATUSES.indexOf(status);
         if (statusBits > 0) {
             long wordKey = key | INDEX_IN_WORD_MASK;
             statusWords.put(wordKey, statusWords.get(wordKey) | (statusBits << getShift(key)));
         }
-        if (order.filledQuantity() > 0) {
-            long address = arena.allocate(RECORD_LENGTH);
-            arena.putLong(address + ORDER_ID_OFFSET, order.firstExchangeOrderId());
-            arena.putLong(address + NOTIONAL_OFFSET, order.filledNotional());
-            arena.putLong(
-                    address + QUANTITIES_OFFSET, ((long) order.quantity() << Integer.SIZE) | order.filledQuantity());
-            fillRecordsByKey.put(key, address);
+        if (fillRecord != Arena.NULL) {
+            fillRecordsByKey.put(key, fillRecord);
         }
     }
 

@@ -56,9 +56,19 @@ final class Order {
     /** Returns the bits of {@code flags} that differ from the order's, by the rules of {@code format}. */
     int getDifferingFlags(int flags, FixFormat format) {
         int stored = decoder.buffer().getByte(decoder.offset() + FLAGS_OFFSET);
-        return (stored & ENTERED_UNDER_V2) != 0 && format == FixFormat.V3
+        return !hasKnownTerms() || ((stored & ENTERED_UNDER_V2) != 0 && format == FixFormat.V3)
                 ? OrderFlags.ALL
                 : (stored ^ flags) & OrderFlags.ALL;
+    }
+
+    /** Returns false for an order of another session, or from before a loss of the journal. */
+    boolean hasClOrdId() {
+        return decoder.clOrdId(0) != 0;
+    }
+
+    /** Returns whether the journal has the order's request, and so its flags, its TimeInForce and its exact Side. */
+    boolean hasKnownTerms() {
+        return decoder.timeInForce() != 0;
     }
 
     /** Returns whether the order is in a book, or on its way there. */

@@ -177,12 +177,12 @@ final class OrderTable {
         if (addressesByOrderId.contains(order.read().firstExchangeOrderId())) {
             addressesByOrderId.remove(order.read().firstExchangeOrderId());
         }
-        if (getFirstKey(order) != ClOrdIdSet.NO_KEY) {
-            finalStates.add(getFirstKey(order), order.read());
-        }
+        long fillRecord =
+                getFirstKey(order) == ClOrdIdSet.NO_KEY ? Arena.NULL : finalStates.createFillRecord(order.read());
         long alias = arena.getLong(address + FIRST_ALIAS_OFFSET);
         while (alias != Arena.NULL) {
             long nextAlias = arena.getLong(alias + NEXT_ALIAS_OFFSET);
+            finalStates.add(arena.getLong(alias), order.read().status(), fillRecord);
             addressesByAlias.remove(arena.getLong(alias));
             arena.free(alias, ALIAS_LENGTH);
             alias = nextAlias;

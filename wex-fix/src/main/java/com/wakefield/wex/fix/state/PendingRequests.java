@@ -3,6 +3,7 @@ package com.wakefield.wex.fix.state;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -32,6 +33,9 @@ final class PendingRequests {
 
     private static final int ANSWER_COUNT_OFFSET = BitUtil.align(INPUT_LENGTH, Long.BYTES);
     private static final int CANCELED_COUNT_OFFSET = ANSWER_COUNT_OFFSET + Long.BYTES;
+    /** Only a mass cancel has a count. */
+    private static final int HELD_ORDER_ID_OFFSET = CANCELED_COUNT_OFFSET;
+
     private static final int CL_ORD_ID_KEY_OFFSET = CANCELED_COUNT_OFFSET + Long.BYTES;
     private static final int NEXT_DUPLICATE_OFFSET = CL_ORD_ID_KEY_OFFSET + Long.BYTES;
     private static final int MASS_CANCEL_OFFSET = NEXT_DUPLICATE_OFFSET + Long.BYTES;
@@ -76,6 +80,10 @@ final class PendingRequests {
         return nextRequestId;
     }
 
+    void skipSequencesThrough(long usedOrderId) {
+        nextRequestId = Math.max(nextRequestId, usedOrderId + 1);
+    }
+
     /** Adds {@code input}. Its request ID is {@code digest}, unless that is 0 or belongs to a pending request. */
     RequestDecoder add(FixRequestInputDecoder input, long digest, long clOrdIdKey, long firstOrderId, long symbol) {
         long sequence = nextRequestId++;
@@ -94,6 +102,29 @@ final class PendingRequests {
                 .firstOrderId(firstOrderId)
                 .symbol(symbol);
         return select(address).request();
+    }
+
+    /** Adds a cancel whose order may not have been replayed yet. It is not sent before {@link #releaseCancel}. */
+    void holdCancel(FixRequestInputDecoder cancel, long digest, long clOrdIdKey) {
+        add(cancel, digest, clOrdIdKey, 0, 0);
+        arena.putLong(selectedAddress + HELD_ORDER_ID_OFFSET, cancel.targetOrderId());
+    }
+
+    static boolean isHeld(FixRequestInputDecoder pending) {
+        return pending.request().action() == Action.CANCEL && pending.request().firstOrderId() == 0;
+    }
+
+    /** Returns the OrderID of a held cancel, or 0. */
+    long getHeldOrderId() {
+        return arena.getLong(selectedAddress + HELD_ORDER_ID_OFFSET);
+    }
+
+    void releaseCancel(FixOrderDecoder target, long targetKey) {
+        encoder.wrap(arena.getBuffer(selectedAddress), Arena.getOffset(selectedAddress))
+                .request()
+                .firstOrderId(target.firstOrderId())
+                .symbol(target.symbol());
+        setTargetKey(targetKey);
     }
 
     /** Queues {@code duplicate} behind the request with {@code clOrdIdKey}. Returns false if that is not pending. */
@@ -125,7 +156,7 @@ final class PendingRequests {
         boolean isSameRequest = request.action() == Action.CANCEL
                 ? request.firstOrderId() == report.firstOrderId()
                 : request.orderId() == report.orderId();
-        return isSameRequest ? pending : null;
+        return isSameRequest && !isHeld(pending) ? pending : null;
     }
 
     /** Passes the requests to {@code action}, oldest first. It may remove the one that it gets. */

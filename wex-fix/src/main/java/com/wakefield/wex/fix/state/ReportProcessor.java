@@ -62,15 +62,18 @@ final class ReportProcessor {
                 }
             }
         }
-        if (pending == null && !session.hasReplayedDay && !session.getIdentity().isDropCopy()) {
+        if (pending == null
+                && (!session.hasReplayedDay || session.hasLostHistory || report.orderId() >= session.getNextRequestId())
+                && !session.getIdentity().isDropCopy()) {
             recoverClOrdId(session, report);
         }
         requests.getSideCancels().continueRequests(session);
     }
 
-    /** {@code report} may answer a request from before a loss of the journal. */
+    /** {@code report} may answer a request that the journal has lost. */
     private static void recoverClOrdId(SessionState session, ReportDecoder report) {
         if (UsedClOrdIds.isDigest(report.requestId())) {
+            session.pendingRequests.skipSequencesThrough(report.orderId());
             session.usedClOrdIds.addRecovered(report.requestId());
             Order order = session.getOwnOrders().findByFirstOrderId(report.firstOrderId());
             if (order != null) {
@@ -110,6 +113,8 @@ final class ReportProcessor {
             if (pending.request().orderId() < firstRequestId
                     && !Requests.isCancel(pending.request().action())) {
                 refuse(session, pending, FixReason.BUSY.getCode(), 0);
+            } else if (PendingRequests.isHeld(pending)) {
+                requests.releaseCancel(session, pending);
             }
         });
         session.hasReplayedDay = true;
@@ -128,7 +133,7 @@ final class ReportProcessor {
     private void onEvent(SessionState session, ReportDecoder report, @Nullable FixRequestInputDecoder pending) {
         OrderTable orders = session.getOrders(report.session());
         Order order = findOrAddOrder(orders, report);
-        boolean precedesJournal = order.read().clOrdId(0) == 0
+        boolean precedesJournal = !order.hasClOrdId()
                 && report.reportType() == ReportType.ACCEPTED
                 && !session.getIdentity().isDropCopy();
         FixOrderMessageEncoder message = outbox.startOrderMessage(
@@ -149,7 +154,11 @@ final class ReportProcessor {
         } else if (isSideCancel) {
             message.reason(Reason.MASS_CANCEL.value());
         } else if (pending != null) {
-            ClOrdIds.copyIdToOrig(order.read(), message);
+            if (order.hasClOrdId() || state.getFormat().isBefore(FixFormat.V4)) {
+                ClOrdIds.copyIdToOrig(order.read(), message);
+            } else {
+                ClOrdIds.copyTargetIdToOrig(pending, message);
+            }
             ClOrdIds.copyId(pending, order.update());
         }
         byte side = SideIndex.getSide(order);

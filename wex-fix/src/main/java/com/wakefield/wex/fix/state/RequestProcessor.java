@@ -4,6 +4,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejResponseToVa
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.FixReason;
@@ -66,13 +67,9 @@ final class RequestProcessor {
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
         // Busy would say that no earlier copy has taken effect.
-        if (mayRepeatLostRequest(session, input)
-                || (precedesFirstReplay(input) && (reason == NO_REASON || reason == FixReason.BUSY.getCode()))) {
+        if (mayRepeatLostRequest(session, input)) {
             reason = FixReason.UNVERIFIABLE_RESEND.getCode();
-        } else if (reason == NO_REASON
-                && !Requests.isCancel(action)
-                && session.unsentCancels.hasSymbol(input.request().symbol())) {
-            // It would overtake a part of a mass cancel.
+        } else if (reason == NO_REASON && !Requests.isCancel(action) && !canForwardOrder(session, input)) {
             reason = FixReason.BUSY.getCode();
         }
         // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as no new order can follow.
@@ -139,7 +136,7 @@ final class RequestProcessor {
             outbox.setOrder(order);
         }
         ClOrdIds.copyId(input, message.order());
-        if (order == null || input.request().action() == Action.ENTER || isV2()) {
+        if (order == null || !order.hasClOrdId() || input.request().action() == Action.ENTER || isV2()) {
             ClOrdIds.copyTargetIdToOrig(input, message);
         } else {
             ClOrdIds.copyIdToOrig(order.read(), message);
@@ -181,13 +178,18 @@ final class RequestProcessor {
     private boolean mayRepeatLostRequest(SessionState session, FixRequestInputDecoder input) {
         boolean isUnverified = Booleans.decode(input.possResend())
                 ? session.hasLostHistory || Booleans.decode(input.precedesReplay())
-                : session.hasLostHistory && !session.hasReplayedDay;
+                : lacksEarlierOrders(session);
         return isUnverified && !Requests.isCancel(input.request().action()) && !isBeforeV4();
     }
 
-    private static boolean precedesFirstReplay(FixRequestInputDecoder input) {
-        return Booleans.decode(input.precedesReplay())
-                && !Requests.isCancel(input.request().action());
+    private boolean lacksEarlierOrders(SessionState session) {
+        return session.hasLostHistory && !session.hasReplayedDay && !isBeforeV4();
+    }
+
+    /** An order needs all earlier ClOrdIDs of its partition, and must not overtake a part of a mass cancel. */
+    private static boolean canForwardOrder(SessionState session, FixRequestInputDecoder order) {
+        return !Booleans.decode(order.precedesReplay())
+                && !session.unsentCancels.hasSymbol(order.request().symbol());
     }
 
     private void onNewOrder(SessionState session, FixRequestInputDecoder input, long key, short reason) {
@@ -219,12 +221,20 @@ final class RequestProcessor {
 
     private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         Order order = findTarget(session, input);
+        if (order == null && reason == FixReason.UNVERIFIABLE_RESEND.getCode()) {
+            sendReject(session, input, null, reason);
+            return;
+        }
+        if (order == null && reason == NO_REASON && lacksEarlierOrders(session)) {
+            session.pendingRequests.holdCancel(input, computeDigest(input), key);
+            return;
+        }
         // The ID names the order even if the request fails, so a cancel works behind a replace that gets busy.
         if (order != null && (order.isOpen() || !isBeforeV4())) {
             addAlias(session, input, order, key);
         }
         if (order == null || !order.isOpen()) {
-            sendReject(session, input, order, (order == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
+            rejectForTarget(session, input, order);
             return;
         }
         int changedTag = input.request().action() == Action.REPLACE ? findChangedTag(input, order) : NO_TAG;
@@ -243,6 +253,23 @@ final class RequestProcessor {
                     order.read().symbol());
             session.pendingRequests.setTargetKey(session.getOwnOrders().getFirstKey(order));
         }
+    }
+
+    /** Forwards or refuses the selected request {@code held}, which has waited for the end of the replay. */
+    void releaseCancel(SessionState session, FixRequestInputDecoder held) {
+        Order order = findTarget(session, held, session.pendingRequests.getHeldOrderId());
+        if (order == null || !order.isOpen()) {
+            rejectForTarget(session, held, order);
+            completeRequest(session);
+        } else {
+            session.pendingRequests.releaseCancel(
+                    order.read(), session.getOwnOrders().getFirstKey(order));
+            state.getListener().onRequest(session, held.request(), 0);
+        }
+    }
+
+    private void rejectForTarget(SessionState session, FixRequestInputDecoder input, @Nullable Order target) {
+        sendReject(session, input, target, (target == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
     }
 
     private void addAlias(SessionState session, FixRequestInputDecoder input, Order order, long key) {
@@ -290,8 +317,12 @@ final class RequestProcessor {
             order = restoreOldOrder(session, input);
         }
         if (isNewOrder && order != null && Booleans.decode(input.possResend())) {
-            outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
+            FixOrderMessageEncoder message =
+                    outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
             outbox.setOrder(order);
+            if (!order.hasClOrdId()) {
+                ClOrdIds.copyId(input, message.order());
+            }
             outbox.sendOrderMessage(session);
         } else if (order == null && mayRepeatLostRequest(session, input)) {
             sendReject(session, input, null, FixReason.UNVERIFIABLE_RESEND.getCode());
@@ -334,11 +365,13 @@ final class RequestProcessor {
                 outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
         ClOrdIds.copyIdToOrig(input, message);
         if (order == null) {
-            describeRejectedOrder(
-                    input, message.reason(FixReason.UNKNOWN_ORDER.getCode()).order());
-            ClOrdIds.copyTargetId(input, message.order());
+            FixReason reason = lacksEarlierOrders(session) ? FixReason.UNVERIFIABLE_RESEND : FixReason.UNKNOWN_ORDER;
+            describeRejectedOrder(input, message.reason(reason.getCode()).order());
         } else {
             outbox.setOrder(order);
+        }
+        if (order == null || !order.hasClOrdId()) {
+            ClOrdIds.copyTargetId(input, message.order());
         }
         outbox.sendOrderMessage(session);
     }
@@ -351,12 +384,16 @@ final class RequestProcessor {
 
     private void forward(SessionState session, FixRequestInputDecoder input, long key, long firstOrderId, long symbol) {
         PendingRequests pending = session.pendingRequests;
-        long digest = isBeforeV4() ? 0 : UsedClOrdIds.computeDigest(input.buffer(), ClOrdIds.getOffset(input));
-        RequestDecoder request = pending.add(input, digest, isV2() ? ClOrdIdSet.NO_KEY : key, firstOrderId, symbol);
+        RequestDecoder request =
+                pending.add(input, computeDigest(input), isV2() ? ClOrdIdSet.NO_KEY : key, firstOrderId, symbol);
         if (request.action() == Action.MASS_CANCEL && !isV2()) {
             pending.setFirstLoginNumber(session.loginNumber);
         }
         state.getListener().onRequest(session, request, pending.getFirstLoginNumber());
+    }
+
+    private long computeDigest(FixRequestInputDecoder input) {
+        return isBeforeV4() ? 0 : UsedClOrdIds.computeDigest(input.buffer(), ClOrdIds.getOffset(input));
     }
 
     private UsedClOrdIds selectClOrdId(SessionState session, FixRequestInputDecoder input) {
@@ -364,29 +401,20 @@ final class RequestProcessor {
     }
 
     private @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input) {
+        return findTarget(session, input, input.targetOrderId());
+    }
+
+    private @Nullable Order findTarget(SessionState session, FixRequestInputDecoder input, long orderId) {
         Order order = findOrder(session, input.buffer(), ClOrdIds.getTargetOffset(input));
-        return order != null
-                ? order
-                : setClOrdIdIfUnknown(
-                        session.getOwnOrders().findByOrderId(input.targetOrderId()),
-                        input.buffer(),
-                        ClOrdIds.getTargetOffset(input));
+        return order == null ? session.getOwnOrders().findByOrderId(orderId) : order;
     }
 
     private @Nullable Order findOrder(SessionState session, DirectBuffer buffer, int offset) {
         UsedClOrdIds clOrdId = session.usedClOrdIds.select(buffer, offset, state.getFormat());
         Order order = clOrdId.findOrder(session.getOwnOrders());
         return order != null || clOrdId.isUsed()
-                ? setClOrdIdIfUnknown(order, buffer, offset)
+                ? order
                 : session.getOwnOrders().findByFirstOrderId(session.refusedClOrdIds.findFirstOrderId(buffer, offset));
-    }
-
-    /** An order from before a loss of the journal takes the first ClOrdID by which a request names it. */
-    private static @Nullable Order setClOrdIdIfUnknown(@Nullable Order order, DirectBuffer buffer, int offset) {
-        if (order != null && order.read().clOrdId(0) == 0) {
-            ClOrdIds.setClOrdId(order.update(), buffer, offset);
-        }
-        return order;
     }
 
     private boolean isBeforeV4() {
@@ -405,10 +433,12 @@ final class RequestProcessor {
         if (replace.request().orderType() != OrderType.LIMIT) {
             return FIX44Tags.OrdType;
         }
-        if (replace.side() != order.read().side()) {
+        if (order.hasKnownTerms()
+                ? replace.side() != order.read().side()
+                : !SideIndex.coversSide(replace.side(), SideIndex.getSide(order))) {
             return FIX44Tags.Side;
         }
-        if (replace.timeInForce() != order.read().timeInForce()) {
+        if (replace.timeInForce() != (order.hasKnownTerms() ? order.read().timeInForce() : TimeInForceValues.Day)) {
             return FIX44Tags.TimeInForce;
         }
         int changedFlags =

@@ -124,7 +124,7 @@ public final class SessionState {
     /** Passes the unanswered native requests to {@code handler}, oldest first. */
     public void forEachPendingRequest(RequestHandler handler) {
         pendingRequests.forEach(pending -> {
-            if (!SideCancelProcessor.isSideCancel(pending)) {
+            if (!SideCancelProcessor.isSideCancel(pending) && !PendingRequests.isHeld(pending)) {
                 handler.onRequest(pending.request(), pendingRequests.getFirstLoginNumber());
             }
         });

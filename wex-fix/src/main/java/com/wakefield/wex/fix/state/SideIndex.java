@@ -58,7 +58,7 @@ final class SideIndex {
 
     /** Returns the side of {@code order} for {@link #coversSide}. */
     static byte getSide(Order order) {
-        return order.read().timeInForce() == 0 && order.read().side() == SideValues.Sell
+        return !order.hasKnownTerms() && order.read().side() == SideValues.Sell
                 ? (byte) ANY_SELL
                 : order.read().side();
     }

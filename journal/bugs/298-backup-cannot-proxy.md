@@ -1,0 +1,16 @@
+# Bug 298: A FIX backup that cannot connect to the primary keeps accepting members
+
+Status: fixed.
+
+**Found by.** An independent tester of FIX.
+
+**Symptom.** After a one-way cut, QuickFIX/J returned to that backup every second, and never tried the other endpoints.
+
+**Cause.** The backup judged the primary by the replication link, which the other end had opened.
+
+**Fix.** With each proxy it tests the primary's FIX port. If that accepts no connection within 1 s, it closes its own until it does, or
+until the primary changes.
+
+**Test.** `FixPortTest`.
+
+**Cost.** One more short connection to the primary when a member connects to a backup.

@@ -1,0 +1,15 @@
+# Bug 303: New FIX orders get ReasonCode 107 instead of busy
+
+Status: fixed.
+
+**Found by.** An independent tester of FIX.
+
+**Symptom.** On an ordinary day, an order for a partition that was down since the session's first Logon was called a possible duplicate.
+
+**Cause.** The fix of bug 13 answered so whenever it could not rule out a lost journal.
+
+**Fix.** Such an order is still not forwarded, but gets busy as in fbfc45e, unless it has PossResend or the loss is known.
+
+**Test.** `RestartedShardTest.shouldAnswerBusyOnAnOrdinaryDayIfAPartitionIsDownAtTheFirstLogon`.
+
+**Cost.** After a loss that no partition has revealed yet, a repeat without PossResend gets busy although its first copy took effect.
