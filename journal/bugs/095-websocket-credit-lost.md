@@ -15,5 +15,9 @@ heartbeats.
 
 **Test.** `WebSocketCreditTest`.
 
-**Cost.** Up to 20 more pings a second for a subscriber without credit. Such a subscriber also gets no heartbeats, so the limit of one
-second of silence now holds only while it answers pings.
+**Cost.** Up to 20 more pings a second for a subscriber without credit.
+
+The released limit of one second of silence still holds for a client that echoes pings as it reads them, which the same page requires. A
+client without credit has unread books, or its pong is on the way. That pong restores its credit, so a book or a heartbeat follows the last
+message that it read within a round trip and 500 ms. Only a broken path to the relay prevents that, and silence is then the client's only sign
+that its books are old.

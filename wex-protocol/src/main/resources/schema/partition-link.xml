@@ -64,7 +64,7 @@
     <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="Of its first entry, or 0."/>
   </sbe:message>
 
-  <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering or cut off. -->
+  <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering, cut off, or has old unsaved entries. -->
   <sbe:message name="WatchSavedPosition" id="139"/>
 
   <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">

@@ -3,12 +3,15 @@ package com.wakefield.wex.checker;
 import com.wakefield.wex.checker.digest.FeedDigest;
 import com.wakefield.wex.checker.digest.FeedDigest.BookGroup;
 import com.wakefield.wex.checker.digest.FeedDigest.CatchUp;
+import com.wakefield.wex.checker.digest.FeedDigest.CurrentPeriod;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.protocol.Symbols;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class FeedDigester implements HistoryListener {
     private static final long CATCH_UP_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A failure must first be detected, so its stale mark may take this many times the catch-up limit. */
+    private static final int STALE_MARK_LIMIT_FACTOR = 2;
+
     /** Larger groups make a smaller digest, and smaller ones locate a wrong book more exactly. */
     private static final int TARGET_GROUP_COUNT = 20_000;
 
@@ -31,6 +37,9 @@ final class FeedDigester implements HistoryListener {
     private final Long2ObjectHashMap<SymbolFeed> feeds = new Long2ObjectHashMap<>();
     private final Queue<Deadline> deadlines = new PriorityQueue<>(Comparator.comparingLong(Deadline::deadlineNs));
     private long bookCount;
+
+    /** The total time for which the recording thread did not run. No limit counts it. */
+    private long pausedNs;
 
     FeedDigester(Findings findings) {
         this.findings = findings;
@@ -62,6 +71,7 @@ final class FeedDigester implements HistoryListener {
                     describeBook(subscriber, symbol, symbolSequence) + " after " + subscription.symbolSequence);
         } else if (symbolSequence > subscription.symbolSequence) {
             subscription.endCatchUps(timeNs, symbolSequence);
+            endCurrentPeriod(getSubscriber(subscriber), subscription, timeNs);
         }
         subscription.symbolSequence = symbolSequence;
 
@@ -77,6 +87,28 @@ final class FeedDigester implements HistoryListener {
     }
 
     @Override
+    public void onStaleMark(int subscriber, long symbol, boolean stale, long timeNs) {
+        Subscription subscription = getSubscription(subscriber, symbol, timeNs);
+        endCurrentPeriod(getSubscriber(subscriber), subscription, timeNs);
+        subscription.current = !stale;
+    }
+
+    @Override
+    public void onRecorderPaused(long durationNs, long timeNs) {
+        expireDeadlines(timeNs - durationNs);
+        pausedNs += durationNs;
+        List<Deadline> pendingDeadlines = List.copyOf(deadlines);
+        deadlines.clear();
+        pendingDeadlines.forEach(deadline -> deadlines.add(deadline.addDelay(durationNs)));
+    }
+
+    @Override
+    public void onInjectedOutage(long timeNs) {
+        expireDeadlines(timeNs);
+        deadlines.removeIf(deadline -> deadline.startNs() == deadline.subscriber().resumeTimeNs);
+    }
+
+    @Override
     public void onCatchUpAllowance(int subscriber, long allowanceNs) {
         getSubscriber(subscriber).allowanceNs = allowanceNs;
     }
@@ -85,6 +117,7 @@ final class FeedDigester implements HistoryListener {
     public void onReadingStopped(int subscriber, long timeNs) {
         expireDeadlines(timeNs);
         Subscriber stopped = getSubscriber(subscriber);
+        endCurrentPeriods(stopped, timeNs);
         stopped.reading = false;
         stopped.stopTimeNs = timeNs;
         stopped.stopCount++;
@@ -97,6 +130,7 @@ final class FeedDigester implements HistoryListener {
             // Only a pause that a new deadline follows ends a catch-up. The final disconnect does not.
             resumed.endCatchUps(resumed.stopTimeNs);
         }
+        endCurrentPeriods(resumed, timeNs);
         resumed.reading = true;
         resumed.resumeTimeNs = timeNs;
         addDeadline(resumed, timeNs);
@@ -109,6 +143,22 @@ final class FeedDigester implements HistoryListener {
                 addDeadline(subscriber, timeNs);
             }
         }
+    }
+
+    private void endCurrentPeriods(Subscriber subscriber, long timeNs) {
+        subscriber.subscriptions.values().forEach(subscription -> endCurrentPeriod(subscriber, subscription, timeNs));
+    }
+
+    /** Call this before the book, its stale mark or {@code subscriber.reading} changes. */
+    private void endCurrentPeriod(Subscriber subscriber, Subscription subscription, long timeNs) {
+        long limitNs = STALE_MARK_LIMIT_FACTOR * (CATCH_UP_LIMIT_NS + subscriber.allowanceNs);
+        long endNs = timeNs - limitNs - (pausedNs - subscription.pausedNsAtChange);
+        if (subscription.current && subscriber.reading && endNs > subscription.changeTimeNs) {
+            subscription.feed.addCurrentPeriod(
+                    new CurrentPeriod(subscriber.id, subscription.symbolSequence, subscription.changeTimeNs, endNs));
+        }
+        subscription.changeTimeNs = timeNs;
+        subscription.pausedNsAtChange = pausedNs;
     }
 
     private void addDeadline(Subscriber subscriber, long startNs) {
@@ -142,7 +192,11 @@ final class FeedDigester implements HistoryListener {
     }
 
     /** A catch-up deadline. It lapses if the subscriber stops reading, which changes its {@code stopCount}. */
-    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs) {}
+    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs) {
+        Deadline addDelay(long delayNs) {
+            return new Deadline(subscriber, stopCount, startNs, deadlineNs + delayNs);
+        }
+    }
 
     private static final class Subscriber {
         final int id;
@@ -176,6 +230,9 @@ final class FeedDigester implements HistoryListener {
         final long startNs;
         final List<CatchUp> unfinishedCatchUps = new ArrayList<>();
         long symbolSequence;
+        boolean current;
+        long changeTimeNs;
+        long pausedNsAtChange;
 
         Subscription(SymbolFeed feed, long startNs) {
             this.feed = feed;
@@ -196,6 +253,7 @@ final class FeedDigester implements HistoryListener {
         final long symbol;
         final Int2ObjectHashMap<Long2LongHashMap> digestsByDepth = new Int2ObjectHashMap<>();
         final Map<CatchUpKey, CatchUp> catchUps = new LinkedHashMap<>();
+        final Map<Long, Deque<CurrentPeriod>> currentPeriodsBySequence = new LinkedHashMap<>();
 
         SymbolFeed(long symbol) {
             this.symbol = symbol;
@@ -208,6 +266,22 @@ final class FeedDigester implements HistoryListener {
                 CatchUp latest = first.endNs() >= second.endNs() ? first : second;
                 return latest.withEnd(latest.endNs(), Math.min(first.nextSequence(), second.nextSequence()));
             });
+        }
+
+        /** Merges {@code period} with the previous one of its book if they overlap. */
+        void addCurrentPeriod(CurrentPeriod period) {
+            Deque<CurrentPeriod> periods =
+                    currentPeriodsBySequence.computeIfAbsent(period.symbolSequence(), unused -> new ArrayDeque<>(1));
+            CurrentPeriod last = periods.peekLast();
+            CurrentPeriod other = last != null && last.startNs() <= period.endNs() && period.startNs() <= last.endNs()
+                    ? periods.removeLast()
+                    : period;
+            CurrentPeriod later = other.endNs() > period.endNs() ? other : period;
+            periods.add(new CurrentPeriod(
+                    later.subscriber(),
+                    later.symbolSequence(),
+                    Math.min(other.startNs(), period.startNs()),
+                    later.endNs()));
         }
 
         FeedDigest buildDigest(int groupSize) {
@@ -226,7 +300,13 @@ final class FeedDigester implements HistoryListener {
                     groups.add(new BookGroup(depth, group, digestSum));
                 }
             });
-            return new FeedDigest(symbol, groups, List.copyOf(catchUps.values()));
+            return new FeedDigest(
+                    symbol,
+                    groups,
+                    List.copyOf(catchUps.values()),
+                    currentPeriodsBySequence.values().stream()
+                            .flatMap(Deque::stream)
+                            .toList());
         }
     }
 }

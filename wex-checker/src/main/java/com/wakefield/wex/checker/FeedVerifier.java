@@ -3,6 +3,7 @@ package com.wakefield.wex.checker;
 import com.wakefield.wex.checker.digest.FeedDigest;
 import com.wakefield.wex.checker.digest.FeedDigest.BookGroup;
 import com.wakefield.wex.checker.digest.FeedDigest.CatchUp;
+import com.wakefield.wex.checker.digest.FeedDigest.CurrentPeriod;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.reference.ReferenceBook;
@@ -23,6 +24,8 @@ final class FeedVerifier {
     private final Queue<GroupCursor> cursors =
             new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.symbolSequence));
     private final Queue<CatchUp> catchUps = new PriorityQueue<>(Comparator.comparingLong(CatchUp::symbolSequence));
+    private final Queue<CurrentPeriod> currentPeriods =
+            new PriorityQueue<>(Comparator.comparingLong(CurrentPeriod::symbolSequence));
 
     /** The lowest symbol sequence at which there is anything to check. */
     private long nextSequence;
@@ -35,6 +38,8 @@ final class FeedVerifier {
         for (FeedDigest feed : feeds) {
             feed.bookGroups().forEach(group -> cursors.add(new GroupCursor(group)));
             catchUps.addAll(feed.catchUps());
+            currentPeriods.addAll(feed.currentPeriods());
+            feed.currentPeriods().forEach(outages::addCurrentPeriod);
         }
         checkBooks();
     }
@@ -47,6 +52,7 @@ final class FeedVerifier {
 
     /** Checks the book as a whole input with the given timestamp left it. */
     void onInputEnd(long timestampNs) {
+        checkStaleMarks(timestampNs);
         if (book.getSymbolSequence() >= nextSequence) {
             checkBooks();
             checkCatchUps(timestampNs);
@@ -103,6 +109,20 @@ final class FeedVerifier {
                                 + " at its deadline; the next event was "
                                 + TimeUnit.NANOSECONDS.toMillis(catchUp.startNs() - timestampNs)
                                 + " ms old when load eased or reading resumed");
+            }
+        }
+    }
+
+    private void checkStaleMarks(long timestampNs) {
+        while (!currentPeriods.isEmpty() && currentPeriods.element().symbolSequence() < book.getSymbolSequence()) {
+            CurrentPeriod period = currentPeriods.remove();
+            if (timestampNs < period.endNs()) {
+                findings.addViolation(
+                        Promise.FEED_STALE_MARK,
+                        "subscriber " + period.subscriber() + " showed " + Symbols.decode(book.getSymbol())
+                                + " at symbolSequence " + period.symbolSequence() + " as current for "
+                                + TimeUnit.NANOSECONDS.toMillis(period.endNs() - timestampNs)
+                                + " ms past the deadline of the next event");
             }
         }
     }

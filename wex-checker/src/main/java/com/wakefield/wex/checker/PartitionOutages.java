@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.FeedDigest.CatchUp;
+import com.wakefield.wex.checker.digest.FeedDigest.CurrentPeriod;
 import com.wakefield.wex.protocol.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ final class PartitionOutages {
     private static final long MAX_STEP_DOWN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final List<Outage> outages = new ArrayList<>();
+    private final List<CurrentPeriod> currentPeriods = new ArrayList<>();
     private long lastEpoch = Long.MAX_VALUE;
     private long lastTimestampNs;
     private long previousEpochEndNs;
@@ -46,15 +48,29 @@ final class PartitionOutages {
         lastTimestampNs = entry.getTimestampNs();
     }
 
+    /** A journal cannot tell an idle primary from a failed one, but books are current only under the former. */
+    void addCurrentPeriod(CurrentPeriod period) {
+        if (outages.stream()
+                .anyMatch(outage -> outage.startNs() < period.endNs() && period.startNs() < outage.endNs())) {
+            currentPeriods.add(period);
+        }
+    }
+
     /** Returns the deadline of {@code catchUp}, whose limit restarts at the end of each outage that interrupts it. */
     long computeDeadlineNs(CatchUp catchUp) {
         long deadlineNs = catchUp.startNs() + catchUp.limitNs();
         for (Outage outage : outages) {
-            if (outage.startNs() < deadlineNs && catchUp.startNs() < outage.endNs()) {
+            if (outage.startNs() < deadlineNs
+                    && catchUp.startNs() < outage.endNs()
+                    && !isIdle(catchUp.startNs(), deadlineNs)) {
                 deadlineNs = outage.endNs() + catchUp.limitNs();
             }
         }
         return deadlineNs;
+    }
+
+    private boolean isIdle(long startNs, long endNs) {
+        return currentPeriods.stream().anyMatch(period -> period.startNs() < endNs && startNs < period.endNs());
     }
 
     private record Outage(long startNs, long endNs) {}

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedPromisesTest {
     private static final int SUBSCRIBER = 1;
@@ -239,6 +241,77 @@ class FeedPromisesTest {
         writer.recordReadingStopped(SUBSCRIBER, 2_000 * MILLISECOND_NS);
 
         assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldCatchAnOldBookThatIsNotMarkedStale() {
+        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
+        receiveBook(3, digestAfterTrade, 2_002);
+
+        assertBothChecksFind(Promise.FEED_STALE_MARK);
+    }
+
+    @Test
+    void shouldPassAnOldBookThatIsMarkedStaleInTime() {
+        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
+        writer.recordStaleMark(SUBSCRIBER, ACME, true, 2_000 * MILLISECOND_NS);
+        receiveCurrentBook(SUBSCRIBER, 3, digestAfterTrade, 9_000);
+
+        assertBothChecksFind();
+    }
+
+    @Test
+    void shouldNotRequireAStaleMarkWhileTheSubscriberOrItsThreadIsPaused() {
+        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
+        writer.recordRecorderPaused(3_000 * MILLISECOND_NS, 4_000 * MILLISECOND_NS);
+        pauseReading(4_500, 9_000);
+        receiveBook(3, digestAfterTrade, 9_100);
+
+        assertBothChecksFind();
+    }
+
+    @Test
+    void shouldRequireAStaleMarkDuringAnOutage() {
+        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 8_100);
+
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP, Promise.FEED_STALE_MARK);
+    }
+
+    @Test
+    void shouldKeepTheDeadlineInAnIdlePeriodBeforeAFailure() {
+        receiveCurrentBook(SUBSCRIBER + 1, 3, digestAfterTrade, 1);
+        pauseReading(1, 2_000);
+        writer.recordStaleMark(SUBSCRIBER + 1, ACME, true, 7_500 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 8_100);
+
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldPostponeADeadlineByExactlyThePauseOfTheRecorder(boolean isLate) {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordRecorderPaused(400 * MILLISECOND_NS, 1_100 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, isLate ? 1_411 : 1_410);
+
+        assertBothChecksFind(isLate ? new Promise[] {Promise.FEED_CATCH_UP} : new Promise[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldExcuseAResumedSubscriberOnlyByAnInjectedOutageBeforeItsDeadline(boolean isLate) {
+        pauseReading(0, 2_000);
+        writer.recordInjectedOutage((isLate ? 3_001 : 3_000) * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 9_000);
+
+        assertBothChecksFind(isLate ? new Promise[] {Promise.FEED_CATCH_UP} : new Promise[0]);
+    }
+
+    private void receiveCurrentBook(int subscriber, long symbolSequence, long digest, long timeMs) {
+        writer.recordStaleMark(subscriber, ACME, false, timeMs * MILLISECOND_NS);
+        writer.recordBook(subscriber, ACME, symbolSequence, DEPTH, digest, timeMs * MILLISECOND_NS);
     }
 
     private void pauseReading(long startMs, long endMs) {

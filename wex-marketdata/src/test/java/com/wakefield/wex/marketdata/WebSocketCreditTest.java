@@ -74,6 +74,22 @@ class WebSocketCreditTest {
         assertThat(messages).last().asString().contains("'book'");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 499, 501, 999, 1_001})
+    void shouldNotBeSilentForASecondOnceAClientWithoutCreditReads(int idleMs) {
+        feed.tradeFor(3_000);
+        feed.runFor(idleMs);
+
+        int silenceMs = 0;
+        for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs += 10) {
+            messages.clear();
+            readFrames().forEach(ping -> sendFrame(PONG_FRAME_TYPE, ping));
+            silenceMs = messages.isEmpty() ? silenceMs + 10 : 0;
+            assertThat(silenceMs).isLessThan(1_000);
+            feed.runFor(10);
+        }
+    }
+
     /** Adds the new text frames to {@link #messages}, and returns the payloads of the new pings. */
     private List<String> readFrames() {
         String input = socket.getCloseText();

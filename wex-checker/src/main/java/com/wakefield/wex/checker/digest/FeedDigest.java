@@ -1,9 +1,23 @@
 package com.wakefield.wex.checker.digest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 
 /** What the subscribers of one history saw of one symbol, for comparison with a replay of that symbol. */
-public record FeedDigest(long symbol, List<BookGroup> bookGroups, List<CatchUp> catchUps) {
+public record FeedDigest(
+        long symbol, List<BookGroup> bookGroups, List<CatchUp> catchUps, List<CurrentPeriod> currentPeriods) {
+    /** {@code currentPeriods} is missing from a digest file of the second release. */
+    public FeedDigest {
+        currentPeriods = requireNonNullElse(currentPeriods, List.of());
+    }
+
+    /**
+     * A subscriber showed one book as current from {@code startNs} until so long after {@code endNs} that any event or
+     * outage from before {@code endNs} should have reached it.
+     */
+    public record CurrentPeriod(int subscriber, long symbolSequence, long startNs, long endNs) {}
+
     /**
      * Distinct books of one depth, with the sum of their digests.
      *

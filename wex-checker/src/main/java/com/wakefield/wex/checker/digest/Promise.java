@@ -14,6 +14,7 @@ public enum Promise {
     FEED_BOOKS("feeds show only books that existed"),
     FEED_ORDER("feeds never go backwards"),
     FEED_CATCH_UP("feeds catch up within one second"),
+    FEED_STALE_MARK("an old book is marked stale"),
     QUEUE_LIMIT("no order is queued for more than 5 ms"),
     CANCEL_ADMISSION("no cancel is refused"),
     CANCEL_FINALITY("no order takes effect or trades after its cancel"),

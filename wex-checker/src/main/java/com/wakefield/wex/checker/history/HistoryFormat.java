@@ -29,8 +29,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class HistoryFormat {
     static final int MAGIC = 0x48584557;
 
-    /** Version 3 added {@link #FLUSH} and {@link #SEND_INTERRUPTED}, so its reader also reads version 2. */
-    static final int VERSION = 3;
+    /** Version 3 added the record types from {@link #FLUSH}, and version 4 those from {@link #STALE_MARK}. */
+    static final int VERSION = 4;
 
     static final int OLDEST_VERSION = 2;
 
@@ -46,6 +46,7 @@ final class HistoryFormat {
     static final int BODY_OFFSET = 16;
     static final int SYMBOL_SEQUENCE_OFFSET = 24;
     static final int DIGEST_OFFSET = 32;
+    static final int STALE_OFFSET = 12;
     static final int DELIVERY_OFFSET = 12;
     static final int SEQ_NUM_COUNT_OFFSET = 24;
     static final int MAX_MESSAGE_LENGTH = 128;
@@ -63,12 +64,15 @@ final class HistoryFormat {
     static final byte FIX_MESSAGE = 10;
     static final byte FLUSH = 11;
     static final byte SEND_INTERRUPTED = 12;
+    static final byte STALE_MARK = 13;
+    static final byte RECORDER_PAUSED = 14;
+    static final byte INJECTED_OUTAGE = 15;
 
     private HistoryFormat() {}
 
     /** Returns one codec for each record type, indexed by type. */
     static DeltaCodec[] createCodecs() {
-        DeltaCodec[] codecs = new DeltaCodec[SEND_INTERRUPTED + 1];
+        DeltaCodec[] codecs = new DeltaCodec[INJECTED_OUTAGE + 1];
         Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
         return codecs;
     }
@@ -95,7 +99,7 @@ final class HistoryFormat {
             case STREAM_OPENED -> BODY_OFFSET + StreamOpenedDecoder.BLOCK_LENGTH;
             case BOOK -> DIGEST_OFFSET + Long.BYTES;
             case FIX_MESSAGE -> SEQ_NUM_COUNT_OFFSET + Long.BYTES;
-            case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH -> BODY_OFFSET + Long.BYTES;
+            case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH, STALE_MARK, RECORDER_PAUSED -> BODY_OFFSET + Long.BYTES;
             default -> BODY_OFFSET;
         };
     }

@@ -32,4 +32,10 @@ public interface HistoryListener {
     default void onReadingResumed(int subscriber, long timeNs) {}
 
     default void onLoadEased(long timeNs) {}
+
+    default void onStaleMark(int subscriber, long symbol, boolean stale, long timeNs) {}
+
+    default void onRecorderPaused(long durationNs, long timeNs) {}
+
+    default void onInjectedOutage(long timeNs) {}
 }

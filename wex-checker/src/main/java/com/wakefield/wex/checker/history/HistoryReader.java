@@ -98,6 +98,15 @@ public final class HistoryReader implements AutoCloseable {
             case HistoryFormat.READING_STOPPED -> listener.onReadingStopped(client, timeNs);
             case HistoryFormat.READING_RESUMED -> listener.onReadingResumed(client, timeNs);
             case HistoryFormat.LOAD_EASED -> listener.onLoadEased(timeNs);
+            case HistoryFormat.STALE_MARK ->
+                listener.onStaleMark(
+                        client,
+                        getField(HistoryFormat.BODY_OFFSET),
+                        message.getInt(HistoryFormat.STALE_OFFSET, ByteOrder.LITTLE_ENDIAN) != 0,
+                        timeNs);
+            case HistoryFormat.RECORDER_PAUSED ->
+                listener.onRecorderPaused(getField(HistoryFormat.BODY_OFFSET), timeNs);
+            case HistoryFormat.INJECTED_OUTAGE -> listener.onInjectedOutage(timeNs);
             case HistoryFormat.FLUSH -> listener.onFlush(getField(HistoryFormat.BODY_OFFSET), client, timeNs);
             case HistoryFormat.SEND_INTERRUPTED -> listener.onSendInterrupted(client);
             default -> throw new IllegalStateException("history " + name + " has no current record");

@@ -93,6 +93,28 @@ public final class HistoryWriter implements AutoCloseable {
         appendRecord(HistoryFormat.BOOK, subscriber, arrivalTimeNs);
     }
 
+    /**
+     * Records whether the following books of {@code symbol} are marked stale. Until the first call, that is unknown.
+     */
+    public void recordStaleMark(int subscriber, long symbol, boolean stale, long timeNs) {
+        message.putInt(HistoryFormat.STALE_OFFSET, stale ? 1 : 0, ByteOrder.LITTLE_ENDIAN);
+        message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.STALE_MARK, subscriber, timeNs);
+    }
+
+    /**
+     * Records that the thread of this history's subscribers did not run for {@code durationNs} before {@code timeNs}.
+     */
+    public void recordRecorderPaused(long durationNs, long timeNs) {
+        message.putLong(HistoryFormat.BODY_OFFSET, durationNs, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.RECORDER_PAUSED, 0, timeNs);
+    }
+
+    /** Records that injected faults leave a feed no path, which excuses the subscribers that have just resumed. */
+    public void recordInjectedOutage(long timeNs) {
+        appendRecord(HistoryFormat.INJECTED_OUTAGE, 0, timeNs);
+    }
+
     /** Extends the catch-up limit of a rate-limited subscriber by the time it needs to read one image of its books. */
     public void recordCatchUpAllowance(int subscriber, long allowanceNs, long timeNs) {
         message.putLong(HistoryFormat.BODY_OFFSET, allowanceNs, ByteOrder.LITTLE_ENDIAN);

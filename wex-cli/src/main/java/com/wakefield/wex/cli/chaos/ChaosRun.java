@@ -57,6 +57,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
                 "--timeout=" + Trial.READY_TIMEOUT.toSeconds(),
                 "--hot-symbol-rate=" + scenario.getHotSymbolRate(options.rate),
                 "--subscriber-groups=" + writeSubscriberGroups(trial));
+        load.setInjectedOutageCheck(() -> injector.hasFeedOutage() || injector.hasPartitionOutage());
         CompletableFuture<Boolean> feedOutageAtPeakEnd = CompletableFuture.supplyAsync(
                 injector::hasFeedOutage,
                 CompletableFuture.delayedExecutor(load.getTimeUntilPeakEnd().toNanos(), NANOSECONDS));
@@ -87,12 +88,13 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         return injector.getFaults();
     }
 
-    /** No subscriber stalls, because the deadline that starts when it resumes could fall into an outage. */
     private Path writeSubscriberGroups(Trial trial) {
         int groupSize = Math.max(1, options.getSubscriberCount(scenario.getSubscriberMultiplier()) / 2);
         Path file = trial.getPath().resolve("subscribers.csv");
         TextFiles.write(
-                file, "group,count,read_bytes_per_second\nhealthy," + groupSize + ",\nslow," + groupSize + ",5000\n");
+                file,
+                "group,count,read_bytes_per_second,stall_ms\nhealthy," + groupSize + ",,\nslow," + groupSize
+                        + ",5000,\nstalling," + Math.max(1, groupSize / 5) + ",,3000\n");
         return file;
     }
 

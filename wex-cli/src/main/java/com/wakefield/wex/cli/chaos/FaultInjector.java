@@ -44,6 +44,10 @@ final class FaultInjector {
         return feedOutages.hasOutage();
     }
 
+    boolean hasPartitionOutage() {
+        return feedOutages.hasPartitionOutage();
+    }
+
     List<Fault> getFaults() {
         return List.copyOf(faults);
     }

@@ -16,6 +16,7 @@ final class FeedOutages {
     /** The publishers of each partition, and the relays of each tier. */
     private final Collection<List<NodeConfig>> groups;
 
+    private final Collection<List<NodeConfig>> replicaSets;
     private final Set<NodeConfig> stoppedNodes = new HashSet<>();
     private final Set<NodeConfig> unreachableNodes = new HashSet<>();
 
@@ -23,6 +24,10 @@ final class FeedOutages {
         groups = nodes.stream()
                 .filter(node -> node.kind() == NodeKind.PUBLISHER || node.kind() == NodeKind.RELAY)
                 .collect(Collectors.groupingBy(node -> List.of(node.kind(), node.partition(), node.tier())))
+                .values();
+        replicaSets = nodes.stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .collect(Collectors.groupingBy(NodeConfig::partition))
                 .values();
     }
 
@@ -46,8 +51,17 @@ final class FeedOutages {
 
     /** Returns whether all publishers of a partition, or all relays of a tier, are unavailable. */
     synchronized boolean hasOutage() {
-        return groups.stream()
-                .anyMatch(group -> group.stream()
-                        .allMatch(node -> stoppedNodes.contains(node) || unreachableNodes.contains(node)));
+        return groups.stream().anyMatch(group -> group.stream().allMatch(this::isUnavailable));
+    }
+
+    /** Returns whether two replicas of a partition are unavailable, so that its last entries cannot be saved. */
+    synchronized boolean hasPartitionOutage() {
+        return replicaSets.stream()
+                .anyMatch(replicas ->
+                        replicas.stream().filter(this::isUnavailable).count() > 1);
+    }
+
+    private boolean isUnavailable(NodeConfig node) {
+        return stoppedNodes.contains(node) || unreachableNodes.contains(node);
     }
 }

@@ -80,6 +80,13 @@ public final class LoadRun implements AutoCloseable {
         TimeUnit.NANOSECONDS.sleep(traffic.getPeak().startNs() - getElapsedNs());
     }
 
+    /** See {@link SubscriberLoad#setInjectedOutageCheck}. */
+    public void setInjectedOutageCheck(BooleanSupplier check) {
+        if (subscribers != null) {
+            subscribers.setInjectedOutageCheck(check);
+        }
+    }
+
     /** Returns the time until the rate drops from its peak, or zero if it has. */
     public Duration getTimeUntilPeakEnd() {
         return Duration.ofNanos(Math.max(0, traffic.getPeak().endNs() - getElapsedNs()));

@@ -33,6 +33,16 @@ class FeedOutagesTest {
         assertThat(outages.hasOutage()).isFalse();
     }
 
+    @Test
+    void shouldHaveAPartitionOutageOnlyWithoutTwoReplicasOfOneSet() {
+        outages.onStopped(findNodes("replica-.-0"));
+        assertThat(outages.hasPartitionOutage()).isFalse();
+
+        outages.onUnreachable(findNodes("replica-1-2"));
+
+        assertThat(outages.hasPartitionOutage()).isTrue();
+    }
+
     private List<NodeConfig> findNodes(String namePattern) {
         return nodes.stream().filter(node -> node.name().matches(namePattern)).toList();
     }

@@ -18,6 +18,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** One subscriber of a load run. It records every book, measures how far behind it is, and stalls if planned to. */
 final class LoadSubscriber implements FeedListener {
@@ -32,6 +33,7 @@ final class LoadSubscriber implements FeedListener {
     private final FeedClient client;
     private final Timer stallTimer;
     private final Long2LongHashMap currentSequences = new Long2LongHashMap(NO_SEQUENCE);
+    private final LongHashSet currentSymbols = new LongHashSet();
 
     private boolean stalled;
 
@@ -85,12 +87,17 @@ final class LoadSubscriber implements FeedListener {
     }
 
     void close() {
+        thread.recordPause();
         history.recordReadingStopped(plan.index(), loop.getNowNs());
         client.close();
     }
 
     @Override
     public void onBook(Book book, long changedSinceNs) {
+        thread.recordPause();
+        if (book.isStale() ? currentSymbols.remove(book.getSymbol()) : currentSymbols.add(book.getSymbol())) {
+            history.recordStaleMark(plan.index(), book.getSymbol(), book.isStale(), loop.getNowNs());
+        }
         history.recordBook(
                 plan.index(),
                 book.getSymbol(),
@@ -145,6 +152,7 @@ final class LoadSubscriber implements FeedListener {
         if (stalled && thread.holdsStalls()) {
             return;
         }
+        thread.recordPause();
         stalled = !stalled;
         client.setReadEnabled(!stalled);
         if (stalled) {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
@@ -70,6 +71,11 @@ public final class SubscriberLoad implements AutoCloseable {
     /** Spreads the threads over the shared CPUs that publishers and relays have left free. */
     public void pinThreads(CpuAffinity affinity) {
         threads.forEach(thread -> thread.runAndWait(affinity::pinToSharedCpu));
+    }
+
+    /** Has the histories record when {@code check}, which must be thread-safe, reports an injected outage. */
+    public void setInjectedOutageCheck(BooleanSupplier check) {
+        threads.forEach(thread -> thread.setInjectedOutageCheck(check));
     }
 
     /** Starts to sample staleness, in a peak that is planned to last {@code durationNs}. */

@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.load.feed;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.checker.history.HistoryFile;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Runs subscribers of one group on one event loop, with one history file. */
@@ -28,6 +30,10 @@ final class SubscriberThread {
     private static final int MAX_CONNECTING_COUNT = 400;
 
     private static final long CONNECT_TIMEOUT_SECONDS = 20;
+    private static final long MONITOR_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    /** A longer time without a callback counts as a pause of this thread. */
+    private static final long MAX_IDLE_NS = 5 * MONITOR_INTERVAL_NS;
 
     private final ClusterConfig cluster;
     private final List<Account> accounts;
@@ -40,8 +46,11 @@ final class SubscriberThread {
     private final List<LoadSubscriber> subscribers = new ArrayList<>();
     private final CompletableFuture<Boolean> connected = new CompletableFuture<>();
     private final CompletableFuture<Void> ended;
+    private BooleanSupplier hasInjectedOutage = () -> false;
+    private long lastActiveNs;
     private int connectedCount;
     private String lastError = "the relays have no current books";
+    private long lastPauseEndNs = Long.MIN_VALUE;
     private long peakEndNs;
     private boolean inPeak;
     private boolean stopped;
@@ -77,6 +86,10 @@ final class SubscriberThread {
         joinFuture(CompletableFuture.anyOf(CompletableFuture.runAsync(task, loop::execute), ended));
     }
 
+    void setInjectedOutageCheck(BooleanSupplier check) {
+        loop.execute(() -> hasInjectedOutage = check);
+    }
+
     void markPeakStart(long durationNs) {
         loop.execute(() -> {
             inPeak = true;
@@ -90,7 +103,8 @@ final class SubscriberThread {
         long nowNs = loop.getClock().getMonotonicNs();
         loop.execute(() -> {
             inPeak = false;
-            history.recordLoadEased(nowNs);
+            recordPause();
+            history.recordLoadEased(Math.max(nowNs, lastPauseEndNs));
             subscribers.forEach(subscriber -> subscriber.onPeakEnd(wallClockNs));
         });
     }
@@ -98,6 +112,7 @@ final class SubscriberThread {
     /** Ends all stalls, and returns the longest catch-up allowance. */
     long markLoadEnd() {
         loop.execute(() -> {
+            recordPause();
             subscribers.forEach(LoadSubscriber::endStalls);
             history.recordLoadEased(loop.getNowNs());
         });
@@ -143,6 +158,16 @@ final class SubscriberThread {
         return inPeak && getGroup().holdsStall(peakEndNs - loop.getNowNs());
     }
 
+    /** Records the pause that this thread has just had, if any, since the feed is not to blame for it. */
+    void recordPause() {
+        long idleNs = loop.getNowNs() - lastActiveNs;
+        lastActiveNs = loop.getNowNs();
+        if (idleNs > MAX_IDLE_NS) {
+            history.recordRecorderPaused(idleNs - MONITOR_INTERVAL_NS, lastActiveNs);
+            lastPauseEndNs = lastActiveNs;
+        }
+    }
+
     void onSubscriberConnected() {
         if (++connectedCount < plans.size()) {
             connectMoreSubscribers();
@@ -172,9 +197,18 @@ final class SubscriberThread {
         }
     }
 
+    private void recordInterruptions() {
+        recordPause();
+        if (hasInjectedOutage.getAsBoolean()) {
+            history.recordInjectedOutage(loop.getNowNs());
+        }
+    }
+
     private void runLoop() {
         try (loop;
                 history) {
+            lastActiveNs = loop.getNowNs();
+            loop.createTimer(this::recordInterruptions).scheduleRepeating(MONITOR_INTERVAL_NS);
             loop.execute(this::connectMoreSubscribers);
             loop.runUntil(() -> stopped, 0);
             subscribers.forEach(LoadSubscriber::close);
