@@ -22,7 +22,8 @@ busy replies.
 **Test.** `FeedPromisesTest`: `shouldCountAPauseAsAnOutageIfThePrimaryWroteAnEntryBeforeItSteppedDown`, and
 `shouldKeepTheDeadlineIfThePrimaryWorkedAgainBeforeTheElection` for its limit. `FeedStatisticsTest`.
 
-**Cost.** The check is weaker: an idle period of any length from one second that ends up to 250 ms before a primary's failure counts as an
-outage, and excuses a feed that was late throughout it. Before, only one that ended with the failure did.
+**Cost.** At first, any idle period that ended up to 250 ms before a primary's failure excused a late feed. Now a book of the partition that
+stays current shows that it was only idle (`shouldKeepTheDeadlineInAnIdlePeriodBeforeAFailure`). The excuse remains while all its books are marked
+stale, which neither a journal nor a history can tell from an outage.
 A run with a late update reads its histories
 once more.

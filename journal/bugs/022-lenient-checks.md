@@ -30,11 +30,13 @@ With 5 ms alone and before bug 8's fix, `wex chaos --scenario fix-failover` had 
 2.5 ms for a CPU. Three accepted orders must come before three unexcused replies. It fails if the gateway dates orders 6 ms early. It does not
 detect a missing warm-up: with `warm_up = false`, 9 of 11 first orders were accepted.
 
+`wex chaos` has stalling subscribers. Their histories record the injected outages, which cancel only the deadlines that they interrupt.
+Histories also record stale marks, and `wex check` requires an update or a mark within two seconds of an event, as the simulator does.
+
 **Still open.** For a cluster that is not on loopback, the default stays 250 ms. Only the kernel's timestamps of acknowledged segments could
 tell the network's delay from a wait; reading them needs native calls in the generator, which was not built.
-`wex chaos` has no stalling subscribers.
 
-**Test.** `CheckAllowanceIT`, `FirstOrderIT`, `SequencingDelayTest.shouldTimeAFixOrderToTheMillisecond` and
+**Test.** `FeedPromisesTest`, `ChaosIT`, `CheckAllowanceIT`, `FirstOrderIT`, `SequencingDelayTest.shouldTimeAFixOrderToTheMillisecond` and
 `shouldAllowAsLongAsTheClientItselfWasPausedOnlyForASecond`. `SenderSettingsTest` is expected to fail.
 
 **Cost.** None.
