@@ -165,8 +165,32 @@ final class FaultInjector {
 
     /** Like a supervisor, kills the process if it has not stopped within a timeout. */
     private void stopGracefully(ClusterNode node) {
-        node.stopGracefully();
+        List<ClusterNode> peers =
+                getReplicaSet(node).stream().filter(peer -> peer != node).toList();
+        if (!peers.isEmpty() && random.nextInt(3) == 0) {
+            stopWithPeerDown(node, Choices.pick(random, peers));
+        } else {
+            node.stopGracefully();
+        }
         undoSchedule.add(node.getProcess()::crash);
+    }
+
+    /** The replica then leaves its final state with the other peer. It returns with an old disk, or leaves an image. */
+    private void stopWithPeerDown(ClusterNode replica, ClusterNode peer) {
+        SimulatedProcess process = replica.getProcess();
+        peer.crash();
+        simulation.schedule(MILLISECOND_NS, () -> {
+            if (process.isAlive() && replica.getProcess() == process) {
+                replica.stopGracefully();
+            }
+        });
+        simulation.schedule(8 * MILLISECOND_NS, () -> {
+            if (random.nextBoolean()) {
+                inject(Fault.OLD_DISK, replica);
+            } else {
+                diskFaults.saveDiskImage(replica);
+            }
+        });
     }
 
     private void pause(SimulatedProcess process) {
