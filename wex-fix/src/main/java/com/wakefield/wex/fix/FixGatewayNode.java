@@ -30,6 +30,7 @@ import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.HandshakeScheduler;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Socket;
 import java.lang.management.ManagementFactory;
@@ -95,7 +96,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.maxStateBytes = computeMaxStateBytes(config, node);
         this.tls = config.tls()
                 .createServerContext(Service.FIX)
-                .map(context -> new FixTls(context, loop.createWorker("tls-handshakes")))
+                .map(context -> new FixTls(context, new HandshakeScheduler(loop, "tls-handshakes")))
                 .orElse(null);
         ReplicaOptions options = ReplicaOptions.forNode(config, node, logSizes, PAUSE_TOLERANCE_NS);
         this.replica = new Replica<>(loop, disk, options, conditions, FixState::new, new Listener());

@@ -1,13 +1,18 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TlsSettings;
+import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.TestCertificate;
+import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,8 +28,18 @@ import javax.net.ssl.SSLException;
 /** A certificate for the fuzz targets of ports with TLS, and the first bytes of clients. */
 final class FuzzTls {
     static final TlsSettings SETTINGS = createSettings();
+    static final String RELAY_HOST = "tls-relay";
 
     private FuzzTls() {}
+
+    /** Starts a relay with TLS in {@code process}, on {@link #RELAY_HOST}, and returns its WebSocket endpoint. */
+    static Endpoint startRelay(ProbedExchange probed, SimulatedProcess process) {
+        ClusterConfig config = probed.exchange.getCluster().getConfig().withTls(SETTINGS);
+        NodeConfig plain = config.getNodes(NodeKind.RELAY).get(0);
+        NodeConfig relay = new NodeConfig("tls-relay", NodeKind.RELAY, RELAY_HOST, plain.ports(), 0, plain.tier(), 1);
+        new RelayNode(process.getLoop(), config, relay);
+        return relay.getEndpoint(Service.WEBSOCKET);
+    }
 
     /** Returns an engine that trusts the certificate, and offers only {@code protocol}. */
     static SSLEngine createClientEngine(String protocol) {

@@ -1,11 +1,7 @@
 package com.wakefield.wex.simulator;
 
 import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawSocket;
 import com.wakefield.wex.transport.Endpoint;
@@ -89,11 +85,7 @@ final class WebSocketTlsFuzzTarget implements FuzzTarget {
     private void startExchange() {
         probed = new ProbedExchange();
         inputCount = 0;
-        ClusterConfig config = probed.exchange.getCluster().getConfig().withTls(FuzzTls.SETTINGS);
-        NodeConfig plain = config.getNodes(NodeKind.RELAY).get(0);
-        NodeConfig relay = new NodeConfig("tls-relay", NodeKind.RELAY, "tls-relay", plain.ports(), 0, plain.tier(), 1);
-        endpoint = relay.getEndpoint(Service.WEBSOCKET);
-        new RelayNode(probed.simulation.startProcess(relay.host()).getLoop(), config, relay);
+        endpoint = FuzzTls.startRelay(probed, probed.simulation.startProcess(FuzzTls.RELAY_HOST));
     }
 
     private FuzzTlsClient logIn(RawSocket socket, String protocol) {

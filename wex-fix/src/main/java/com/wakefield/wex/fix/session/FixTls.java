@@ -1,11 +1,11 @@
 package com.wakefield.wex.fix.session;
 
-import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.HandshakeScheduler;
 import javax.net.ssl.SSLContext;
 
 /**
  * The TLS configuration of the FIX port.
  *
- * @param worker does the public-key operations of handshakes, during which other members' orders would expire
+ * @param scheduler runs the public-key operations of handshakes, during which other members' orders would expire
  */
-public record FixTls(SSLContext context, Worker worker) {}
+public record FixTls(SSLContext context, HandshakeScheduler scheduler) {}

@@ -2,7 +2,6 @@ package com.wakefield.wex.fix.session;
 
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Worker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -11,6 +10,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
@@ -21,7 +21,7 @@ final class TlsLayer {
     private static final Logger LOG = LoggerFactory.getLogger(TlsLayer.class);
 
     private final EventLoop loop;
-    private final Worker worker;
+    private final Executor taskExecutor;
     private final ByteConnection connection;
     private final Consumer<ByteBuffer> output;
     private final ByteConnection.Handler handler;
@@ -46,7 +46,7 @@ final class TlsLayer {
             ByteConnection.Handler handler,
             int inputCapacity) {
         this.loop = loop;
-        this.worker = tls.worker();
+        this.taskExecutor = tls.scheduler().createExecutor(() -> closed, this::onTaskEnd);
         this.connection = connection;
         this.output = output;
         this.handler = handler;
@@ -119,12 +119,7 @@ final class TlsLayer {
         }
         taskRunning = true;
         connection.setReadEnabled(false);
-        Runnable skippableTask = () -> {
-            if (!closed) {
-                task.run();
-            }
-        };
-        loop.execute(() -> worker.execute(skippableTask, this::onTaskEnd));
+        taskExecutor.execute(task);
     }
 
     private void onTaskEnd() {

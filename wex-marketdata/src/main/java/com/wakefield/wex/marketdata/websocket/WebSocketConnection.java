@@ -8,7 +8,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
-import com.wakefield.wex.transport.Worker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +25,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +78,8 @@ final class WebSocketConnection implements ByteConnection.Handler {
         this.sharedOutput = sharedOutput;
         this.flushTimer = loop.createTimer(this::flushOutput);
         if (tls != null) {
-            codec.enableTls(tls.createEngine(), task -> runTlsTask(tls.worker(), task));
+            Executor executor = tls.scheduler().createExecutor(() -> isClosed, this::onTlsTaskEnd);
+            codec.enableTls(tls.createEngine(), task -> runTlsTask(executor, task));
         }
     }
 
@@ -145,7 +146,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
     }
 
     /** The channel is not thread-safe, so the event loop leaves it alone until {@code task} has ended. */
-    private void runTlsTask(Worker worker, Runnable task) {
+    private void runTlsTask(Executor executor, Runnable task) {
         if (codec.isUpgraded()) {
             // A renegotiation, during which no book could be sent.
             connection.close();
@@ -153,12 +154,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
         }
         isTlsTaskRunning = true;
         connection.setReadEnabled(false);
-        Runnable skippableTask = () -> {
-            if (!isClosed) {
-                task.run();
-            }
-        };
-        loop.execute(() -> worker.execute(skippableTask, this::onTlsTaskEnd));
+        executor.execute(task);
     }
 
     private void onTlsTaskEnd() {

@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.HandshakeScheduler;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
@@ -69,7 +70,7 @@ public final class WebSocketFeedServer {
                 conflator.getTopics(), (symbol, book) -> new UnsafeBuffer(FeedJson.encodeBook(symbol, book)));
         this.tls = cluster.tls()
                 .createServerContext(Service.WEBSOCKET)
-                .map(context -> new TlsServer(context, loop.createWorker("websocket-tls")))
+                .map(context -> new TlsServer(context, new HandshakeScheduler(loop, "websocket-tls")))
                 .orElse(null);
         this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
 
