@@ -11,11 +11,14 @@ CPU time, that takes over 5 ms, and other members' orders expire in their socket
 on its one thread.
 
 **Attempts.** On four cores that were otherwise free, one run gave 2% `BUSY` without a flood, 3% with 700,000 cancels/s and 4% with 3.3
-million orders/s. A simulated gateway with a tenth of the usual speed refuses 27%. A read quota on the links to replicas would throttle all
+million orders/s. A simulated gateway with a tenth of the usual speed refused 27%, all at the start of the flood: a quiet connection's reads had
+grown to 64 KiB, and took five iterations to shrink. A socket is now read 4 KiB at a time until its 200 µs are over, which needs no estimate, and that gateway
+refuses none. It still does when it forwards 100,000 cancels that it has held through an outage. A read quota on the links to replicas would throttle all
 members' reports, and was not built. A FIX connection whose input has expired is now read 2 KiB at a time. In `FloodTest`, another
 session's accepted orders rose from 0 to 40 of 40. On three crowded cores, where 7 to 48% were refused without a flood, two runs with one gave 92% and
 45% before, and 73% and 44% after, which shows nothing.
 
-**Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` is an expected failure.
+**Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` passes.
+`shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` is an expected failure.
 
 **Cost.** None.

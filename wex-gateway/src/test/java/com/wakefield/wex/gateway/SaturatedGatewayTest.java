@@ -49,7 +49,6 @@ class SaturatedGatewayTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 21, message = "refused orders of the other member")
     void shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu() {
         exchange.getSimulation().getNetwork().setSocketBufferBytes(16 << 20);
         gateway.setReadCostNsPerByte(200);
@@ -58,8 +57,27 @@ class SaturatedGatewayTest {
         flooder.getConnection().send(Frames.repeat(Frames.encodeRequest(Action.CANCEL, 1, 1, ACME), 100_000));
         exchange.runForMs(30);
 
+        assertOrdersAreAccepted(member, ACME);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 21, message = "refused orders of the other member")
+    void shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels() {
+        PlainMember member = new PlainMember(exchange, 2);
+        PlainMember flooder = new PlainMember(exchange, 1);
+        exchange.pausePartition(0);
+        flooder.getConnection().send(Frames.repeat(Frames.encodeRequest(Action.CANCEL, 1, 1, ACME), 100_000));
+        exchange.runForMs(500);
+        gateway.setReadCostNsPerByte(200);
+        exchange.resumePartition(0);
+        exchange.waitUntil(() -> !flooder.getReports().isEmpty());
+
+        assertOrdersAreAccepted(member, TestExchange.ZETA);
+    }
+
+    private void assertOrdersAreAccepted(PlainMember member, long symbol) {
         for (int count = 0; count < 100; count++) {
-            member.sendOrder(ACME);
+            member.sendOrder(symbol);
             exchange.runForMs(1);
         }
         exchange.waitUntil(() -> member.getReports().size() == 100);

@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.protocol.Frame;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
     private static final int MAX_HANDSHAKE_FRAME_LENGTH = 1024;
     private static final int MAX_DISCONNECT_MESSAGE_LENGTH = 512;
+
+    /** A small part of {@link QueueDelayController#MAX_QUEUED_NS}, and many times the cost of a system call. */
+    private static final long QUOTA_TIME_SLICE_NS = MICROSECONDS.toNanos(200);
+
+    private static final int QUOTA_READ_LENGTH = 4 * 1024;
 
     /** Without {@code replyCount}, which would make it a probe. */
     private static final DirectBuffer HEARTBEAT = Frame.encodeForVersion(new HeartbeatEncoder(), 0, heartbeat -> {});
@@ -60,7 +66,7 @@ public final class Connection {
     private long lastHeartbeatNs = Long.MIN_VALUE;
     private long idleTimeoutNs;
     private @Nullable FrameCompressor compressor;
-    private @Nullable ReadQuota readQuota;
+    private boolean hasReadQuota;
     private int bytesSinceLastWrite;
 
     Connection(EventLoop loop, Socket socket, ConnectionOptions options, ConnectionHandler handshake) {
@@ -153,9 +159,12 @@ public final class Connection {
         prioritized = true;
     }
 
-    /** Keeps this connection's input from delaying that of the others; see {@link ReadQuota}. */
+    /**
+     * Limits this connection to one time slice per iteration. Its excess input then waits in its own socket, instead of
+     * aging that of all others.
+     */
     public void enableReadQuota() {
-        readQuota = new ReadQuota(loop, options.maxFrameLength());
+        hasReadQuota = true;
     }
 
     /** Replaces {@link ConnectionOptions#idleTimeoutNs}, once the kind of peer is known. */
@@ -265,7 +274,7 @@ public final class Connection {
     }
 
     int getMaxReadLength() {
-        return readQuota == null ? getMaxFrameLength() : readQuota.getLength();
+        return hasReadQuota ? QUOTA_READ_LENGTH : getMaxFrameLength();
     }
 
     void onRead(int length, boolean filledBuffer) {
@@ -375,10 +384,14 @@ public final class Connection {
         public void onReadable() {
             long startNs = loop.refreshTime();
             try {
-                int readLength = loop.getFrameReader().readFrames(socket, partialFrame, Connection.this);
-                if (readQuota != null) {
-                    readQuota.onReadHandled(readLength, startNs);
-                }
+                int readLength;
+                do {
+                    readLength = loop.getFrameReader().readFrames(socket, partialFrame, Connection.this);
+                } while (hasReadQuota
+                        && readLength == QUOTA_READ_LENGTH
+                        && readEnabled
+                        && state == State.OPEN
+                        && loop.refreshTime() - startNs < QUOTA_TIME_SLICE_NS);
             } catch (IOException e) {
                 closeSocket(DisconnectReason.CONNECTION_LOST, Objects.toString(e.getMessage(), e.toString()));
             } catch (ProtocolException e) {
