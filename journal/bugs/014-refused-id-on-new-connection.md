@@ -8,11 +8,11 @@ Status: open.
 
 **Cause.** A gateway's refusal was in no journal.
 
-**Partial fix.** The gateway now follows its refusals with a `MarkInput`, which raises the session's mark. With credit, that is written before the refusal.
-Otherwise it precedes the gateway's next login, also across an outage. That fixes the reported case. The mark never overtakes a held cancel, and a superseded login's
-mark has no effect: either would make a resent mass cancel a `DUPLICATE`.
+**Partial fix.** The gateway now follows its refusals with a `MarkInput`, after which a copy gets `BUSY` too. With credit, that is written before the refusal.
+Otherwise it precedes the gateway's next login, also across an outage. That fixes the reported case. A superseded login's mark has no effect, because it
+could refuse the new orders of a standby.
 
-The ID can still be accepted if the gateway fails before the mark is saved, if a login at another gateway is sequenced first, or if the login ends with a cancel held.
+The ID can still be accepted if the gateway fails before the mark is saved, or if a login at another gateway is sequenced first.
 The client library never resends such an ID, and the FIX gateway resends no order.
 
 **Proof that the rest excludes a prompt `BUSY`.** Let both backups lag, as in the brief's surge, so that nothing can be saved for 100 ms. Take two runs:

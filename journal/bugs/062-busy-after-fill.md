@@ -10,7 +10,7 @@ Status: open.
 
 **Partial fix.** A gateway that has had no contact with the primary for 330 ms, and does not know the partition to be down, answers
 `UNAVAILABLE`. That fixes the reported case, and bugs 215 and 240. A `BUSY` that is only delayed on the member's connection is now true too,
-because the gateway raises the mark and the copy gets `DUPLICATE` ([bug 14](014-refused-id-on-new-connection.md)).
+because the gateway journals a mark and the copy is refused as well ([bug 14](014-refused-id-on-new-connection.md)).
 
 What remains is a later login that is sequenced before that mark: in the first 330 ms of a cut, or while the first gateway has no credit. Bug 14 has the
 proof that this excludes a prompt `BUSY`, and the measured attempts. The client library is not affected, because it closes a connection before it logs in on the next.

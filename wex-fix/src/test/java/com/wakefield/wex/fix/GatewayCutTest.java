@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
@@ -86,13 +87,24 @@ class GatewayCutTest {
 
     @Test
     void shouldCancelWhenASplitLeavesEachGatewayWithOnePartition() {
-        List<NodeConfig> otherSide = new ArrayList<>(listReplicas(0, Node.Role.BACKUP));
-        gateways.stream().filter(other -> !other.equals(gateway)).forEach(otherSide::add);
-        exchange.getConfig().nodes().stream()
-                .filter(node -> (node.kind() == NodeKind.REPLICA || node.equals(gateway)) && !otherSide.contains(node))
-                .forEach(node -> otherSide.forEach(other -> network.partition(node.host(), other.host())));
+        splitBetweenPartitions();
 
         assertThat(measureCancelNs()).isLessThan(SECONDS.toNanos(2));
+    }
+
+    @Test
+    void shouldAnswerAnOrderThatWasInFlightWhenItsSessionCrossedASplit() {
+        splitBetweenPartitions();
+        SimulatedLink reportLink =
+                network.getLink(gateway.host(), exchange.getFixPrimary().host());
+        reportLink.setBlocked(true);
+        member.sendOrder("11=C|55=ZETA");
+        measureCancelNs();
+
+        reportLink.setBlocked(false);
+        exchange.runForMs(5_000);
+
+        member.expectMessage("150=0|11=C");
     }
 
     @Test
@@ -127,6 +139,14 @@ class GatewayCutTest {
         member.expectMessage("35=r|11=mass cancel|533=2");
         member.send("35=H|11=later|55=ZETA|54=1");
         member.expectMessage("150=I|39=0");
+    }
+
+    private void splitBetweenPartitions() {
+        List<NodeConfig> otherSide = new ArrayList<>(listReplicas(0, Node.Role.BACKUP));
+        gateways.stream().filter(other -> !other.equals(gateway)).forEach(otherSide::add);
+        exchange.getConfig().nodes().stream()
+                .filter(node -> (node.kind() == NodeKind.REPLICA || node.equals(gateway)) && !otherSide.contains(node))
+                .forEach(node -> otherSide.forEach(other -> network.partition(node.host(), other.host())));
     }
 
     private long measureCancelNs() {

@@ -35,6 +35,10 @@ final class PendingInputQueue {
         return overdueCancels.size() > 0;
     }
 
+    boolean mayHaveOrders() {
+        return !recentInputs.isEmpty();
+    }
+
     void trimCapacity() {
         recentInputs.trimCapacity();
     }

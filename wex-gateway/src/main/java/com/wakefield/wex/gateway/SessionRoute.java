@@ -128,9 +128,9 @@ final class SessionRoute {
         output.refuse(request, partition.getIndex(), isFinal ? type : ReportType.UNAVAILABLE, reason);
     }
 
-    /** Returns false while the mark would overtake a pending input, which could then get DUPLICATE. */
+    /** Returns false while the mark could overtake a pending order, which would then get BUSY. */
     boolean tryForwardMark() {
-        if (pendingInputs.size() > 0) {
+        if (pendingInputs.mayHaveOrders()) {
             return false;
         }
         if (unsentMark != 0) {
@@ -180,11 +180,6 @@ final class SessionRoute {
     /** Drops the pending inputs. They are unanswered, so the member resends them after its next login. */
     void close() {
         closed = true;
-        pendingInputs.expireOrders(Long.MAX_VALUE, (order, arrivalNs) -> {});
-        if (pendingInputs.size() > 0) {
-            // Behind the mark, a resent mass cancel or partial cancel would get DUPLICATE.
-            unsentMark = 0;
-        }
         pendingInputs.clear();
     }
 

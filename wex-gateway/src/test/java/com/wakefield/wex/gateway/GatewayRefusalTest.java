@@ -3,7 +3,6 @@ package com.wakefield.wex.gateway;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
-import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
 import static com.wakefield.wex.protocol.codec.ReportType.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -75,7 +74,7 @@ class GatewayRefusalTest {
     void shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed() {
         sendOrderAndDelayItsBusy();
 
-        assertThat(sendOrderThroughOtherGateway(1)).containsExactly(DUPLICATE);
+        assertThat(sendOrderThroughOtherGateway(1)).containsExactly(BUSY);
     }
 
     @Test
@@ -86,7 +85,7 @@ class GatewayRefusalTest {
         exchange.getProcess(exchange.getGateway(0)).crash();
 
         assertThat(member.waitForAnswer(orderId).reason()).isEqualTo(Reason.RATE_LIMIT);
-        assertThat(sendOrderThroughOtherGateway(orderId)).containsExactly(ACCEPTED, DUPLICATE);
+        assertThat(sendOrderThroughOtherGateway(orderId)).containsExactly(ACCEPTED, BUSY);
     }
 
     @ParameterizedTest
@@ -102,7 +101,7 @@ class GatewayRefusalTest {
         exchange.runForMs(2_000);
 
         assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
-                .isEqualTo(DUPLICATE);
+                .isEqualTo(BUSY);
     }
 
     @ParameterizedTest
@@ -120,6 +119,8 @@ class GatewayRefusalTest {
         exchange.resumePartition(0);
 
         assertThat(sender.waitForAnswer(1).reportType()).isEqualTo(ReportType.MASS_CANCELED);
+        exchange.runForMs(1_000);
+        assertThat(sendOrderThroughOtherGateway(2)).endsWith(BUSY);
     }
 
     @Test
@@ -150,7 +151,7 @@ class GatewayRefusalTest {
 
         assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
                 .as("the answer to a refused ID")
-                .isEqualTo(DUPLICATE);
+                .isEqualTo(BUSY);
     }
 
     private long sendOrderAndDelayItsBusy() {

@@ -209,7 +209,7 @@ final class MarketControl {
     private void onMark(MarkInputDecoder input) {
         Session session = state.findSession(input.session());
         if (session != null && session.isCurrentLogin(input.loginNumber())) {
-            session.raiseMark(input.highestOrderId());
+            session.highestRefusedOrderId = Math.max(session.highestRefusedOrderId, input.highestOrderId());
         }
     }
 

@@ -129,9 +129,10 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return getSessionOrDefault(session).loginToken;
     }
 
-    /** Returns the mark of {@code session}, or 0. */
+    /** Returns the highest order ID that {@code session} has used, also in an order that a gateway refused, or 0. */
     public long getHighestOrderId(int session) {
-        return getSessionOrDefault(session).highestOrderId;
+        Session found = getSessionOrDefault(session);
+        return Math.max(found.highestOrderId, found.highestRefusedOrderId);
     }
 
     /** Returns the sequence number of the latest report to {@code session}, or 0. */

@@ -133,7 +133,7 @@ final class RequestQueue {
             return;
         }
         session.highestOrderId = request.orderId;
-        if (request.isExpired) {
+        if (request.isExpired || request.orderId <= session.highestRefusedOrderId) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
         } else if (!request.isListed()) {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);

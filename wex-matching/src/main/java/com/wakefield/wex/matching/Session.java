@@ -15,6 +15,10 @@ final class Session {
     long loginToken;
     int gracePeriodMs;
     long highestOrderId;
+
+    /** Of the orders that a gateway has refused. One up to this ID and above the mark gets BUSY. */
+    long highestRefusedOrderId;
+
     long lastReportSequence;
     int openOrderCount;
 

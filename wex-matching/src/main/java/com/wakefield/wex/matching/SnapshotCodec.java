@@ -294,6 +294,7 @@ final class SnapshotCodec {
         for (Session session : state.getSessions()) {
             session.sweepDebt.write(output);
             session.loginHistory.write(output);
+            output.writeLong(session.highestRefusedOrderId);
         }
     }
 
@@ -309,6 +310,7 @@ final class SnapshotCodec {
         for (Session session : state.getSessions()) {
             session.sweepDebt.read(input);
             session.loginHistory.read(input, formatVersion == 3 ? input.readUnsignedShort() : input.readInt());
+            session.highestRefusedOrderId = formatVersion == 3 ? 0 : input.readLong();
         }
     }
 

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
+import com.wakefield.wex.protocol.codec.MarkInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
@@ -115,6 +116,15 @@ final class RandomJournal {
         } else {
             inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, chooseAction()));
         }
+    }
+
+    void writeMark() {
+        int session = chooseSession();
+        inputs.send(
+                new MarkInputEncoder(),
+                input -> input.session(session)
+                        .loginNumber(loginNumbers.getOrDefault(session, 0) - random.nextInt(2))
+                        .highestOrderId(orderId + random.nextInt(-2, 10) * orderIdStride));
     }
 
     /** Rests more orders than a step removes, and starts overlapping mass cancels, which later inputs then meet. */

@@ -35,6 +35,21 @@ class ReferenceEquivalenceTest {
         compareAcrossSnapshots(seed, true);
     }
 
+    @Property(tries = 40, seed = "20270111", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceAfterRefusalsOfAGateway(@ForAll long seed) throws IOException {
+        try (Comparison comparison = new Comparison()) {
+            RandomJournal journal = new RandomJournal(new SplittableRandom(seed), comparison, false);
+            for (int index = 0; index < 2_000; index++) {
+                journal.writeInput();
+                if (index % 40 == 0) {
+                    journal.writeMark();
+                    comparison.restoreFromSnapshot();
+                }
+            }
+            comparison.compareBooks();
+        }
+    }
+
     private static void compareAcrossSnapshots(long seed, boolean hasProtections) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         try (Comparison comparison = new Comparison()) {

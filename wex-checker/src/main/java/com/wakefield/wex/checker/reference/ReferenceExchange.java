@@ -79,7 +79,8 @@ public final class ReferenceExchange implements InputHandler {
         Reason reason = validateRequest(request, session);
         if (duplicate) {
             refuseRequest(input, ReportType.DUPLICATE, Reason.NONE);
-        } else if (input.expired() == BooleanType.TRUE && !Requests.isCancel(request.action())) {
+        } else if ((input.expired() == BooleanType.TRUE || request.orderId() <= session.highestRefusedOrderId)
+                && !Requests.isCancel(request.action())) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
         } else if (Requests.isForAllPartitions(request)) {
             market.massCancels.startRequested(new MassCancel(input, market.books, reporter));

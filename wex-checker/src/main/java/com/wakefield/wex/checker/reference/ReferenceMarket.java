@@ -71,7 +71,7 @@ final class ReferenceMarket {
         addHandler(
                 new LoginInputDecoder(),
                 login -> addSession(login.session()).logIn(login.loginNumber(), reporter.rules.version()));
-        addHandler(new MarkInputDecoder(), this::raiseMark);
+        addHandler(new MarkInputDecoder(), this::recordRefusals);
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
         addHandler(
                 new KillSwitchInputDecoder(),
@@ -168,10 +168,10 @@ final class ReferenceMarket {
         }
     }
 
-    private void raiseMark(MarkInputDecoder mark) {
+    private void recordRefusals(MarkInputDecoder mark) {
         ReferenceSession session = reporter.getSession(mark.session());
         if (session.loginNumber != 0 && session.loginNumber == mark.loginNumber()) {
-            session.highestOrderId = Math.max(session.highestOrderId, mark.highestOrderId());
+            session.highestRefusedOrderId = Math.max(session.highestRefusedOrderId, mark.highestOrderId());
         }
     }
 

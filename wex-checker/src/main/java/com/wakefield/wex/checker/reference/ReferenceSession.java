@@ -19,6 +19,7 @@ final class ReferenceSession {
     boolean isJournaled;
 
     long highestOrderId;
+    long highestRefusedOrderId;
     long lastReportSequence;
     int openOrderCount;
 
