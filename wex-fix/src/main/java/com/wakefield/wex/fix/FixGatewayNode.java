@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.wakefield.wex.admin.DeliveryOperations;
+import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
@@ -34,6 +37,7 @@ import com.wakefield.wex.transport.HandshakeScheduler;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Socket;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +122,16 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
                 state -> new JournalOrigin(
                         state.getDay().tradingDay(),
                         ClusterConfig.formatFixShardName(state.getDay().shard())));
+    }
+
+    @Override
+    public void registerOperations(OperationRegistry registry) {
+        registry.register(
+                DeliveryOperations.POLL_BACKLOGS,
+                (operator, request) -> new Backlogs(
+                        config.day().dayCounter(),
+                        server != null,
+                        server == null ? List.of() : server.pollBacklogs(request.ends())));
     }
 
     @Override

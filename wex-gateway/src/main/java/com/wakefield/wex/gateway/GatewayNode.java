@@ -3,6 +3,9 @@ package com.wakefield.wex.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.DeliveryOperations;
+import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
@@ -44,6 +47,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private static final int MEMORY_SHARE_DIVISOR = 4;
 
     private final EventLoop loop;
+    private final int dayCounter;
     private final Directory directory;
     private final List<PartitionClient> partitions;
     private final MemberConnections connections;
@@ -64,6 +68,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
         this.loop = loop;
+        this.dayCounter = config.day().dayCounter();
         this.directory = new Directory(config);
         HedgeLimiter hedgeLimiter = new HedgeLimiter(config.getPartitionCount());
         this.partitions = IntStream.range(0, config.getPartitionCount())
@@ -114,6 +119,13 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
+        registry.register(DeliveryOperations.POLL_BACKLOGS, (operator, request) -> {
+            // The request may be for another day, with more partitions.
+            List<StreamEnd> ends = request.ends().stream()
+                    .filter(end -> end.partition() >= 0 && end.partition() < partitions.size())
+                    .toList();
+            return new Backlogs(dayCounter, true, connections.listBacklogs(ends));
+        });
         registry.register(
                 SeenEntry.QUERY,
                 (operator, query) -> partitions.stream()

@@ -1,6 +1,8 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.transport.EventLoop;
@@ -23,7 +25,7 @@ final class LoginStreams {
     private final Map<PartitionClient, ReportMerger> mergers = new HashMap<>();
     private boolean skipsReports;
 
-    private record RoutedStream(ReportRouter router, ReportStream stream) {}
+    private record RoutedStream(int partition, ReportRouter router, ReportStream stream) {}
 
     LoginStreams(EventLoop loop, MemberConnection member, ReplayStart replayStart, int partitionCount) {
         this.loop = loop;
@@ -51,7 +53,7 @@ final class LoginStreams {
                                     loop, output, member.getMergeBudget(), sessions.size() * partitionCount))
                     .addInput(this::resumeStreams));
         }
-        streams.add(new RoutedStream(partition.getReportRouter(), added));
+        streams.add(new RoutedStream(partition.getIndex(), partition.getReportRouter(), added));
         partition.getReportRouter().addStream(added);
         return added;
     }
@@ -63,8 +65,7 @@ final class LoginStreams {
 
     /** Opens {@code stream} and returns true, unless the member's resume position is past the end in {@code status}. */
     boolean tryOpenStream(int partition, ReportStream stream, SessionStatusDecoder status) {
-        long lastSeenSequence = member.getResumePositions()
-                .getLastSequence(stream.getSession(), partition, skippedSequences.getOrDefault(stream, 0L));
+        long lastSeenSequence = getStartSequence(partition, stream);
         long lastReportSequence = status.lastReportSequence();
         long highestOrderId = status.highestOrderId();
         if (lastSeenSequence > lastReportSequence) {
@@ -96,6 +97,29 @@ final class LoginStreams {
                 : streams.stream()
                         .mapToLong(routed -> routed.stream().getHeldBytes())
                         .sum();
+    }
+
+    SentReports copySentReports() {
+        SentReports sent = new SentReports(member.getAccount().session(), partitionCount);
+        for (RoutedStream routed : streams) {
+            ReportStream stream = routed.stream();
+            sent.addStream(
+                    stream.getSession(),
+                    routed.partition(),
+                    stream.isOpen() ? stream.getNextSequence() - 1 : getStartSequence(routed.partition(), stream));
+            sent.addBufferedReports(stream.getHeldCount());
+        }
+        if (member.getConnection().isWriteBlocked()) {
+            sent.addBufferedReports(
+                    1 + member.getConnection().getPendingBytes() / (Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH));
+        }
+        return sent;
+    }
+
+    /** Returns the last report that the member has seen or has asked to skip. */
+    private long getStartSequence(int partition, ReportStream stream) {
+        return member.getResumePositions()
+                .getLastSequence(stream.getSession(), partition, skippedSequences.getOrDefault(stream, 0L));
     }
 
     void resumeStreams() {

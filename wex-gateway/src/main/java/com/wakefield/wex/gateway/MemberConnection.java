@@ -25,6 +25,7 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class MemberConnection implements ConnectionHandler {
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
     private @Nullable MemberLogin login;
+    private boolean isLoginClosed;
     private boolean forwardsQueries;
     private boolean hasSentQuery;
 
@@ -130,6 +132,13 @@ final class MemberConnection implements ConnectionHandler {
         return connection.getPendingBytes() + (login == null ? 0 : login.getHeldBytes());
     }
 
+    /** Returns nothing unless a native login is in progress. A FIX shard accounts for its own sessions. */
+    Optional<SentReports> findSentReports() {
+        return login == null || isLoginClosed || account.protocol().isFix()
+                ? Optional.empty()
+                : Optional.of(login.copySentReports());
+    }
+
     void trimBuffers() {
         connection.trimOutputBuffer();
         if (login != null) {
@@ -153,6 +162,8 @@ final class MemberConnection implements ConnectionHandler {
         connection.enableReadQuota();
         if (account.protocol().isFix()) {
             connection.setIdleTimeoutNs(FIX_IDLE_TIMEOUT_NS);
+        } else {
+            connection.enableLingering();
         }
         connections.add(this);
     }
@@ -241,6 +252,10 @@ final class MemberConnection implements ConnectionHandler {
 
     private void closeLogin() {
         if (login != null) {
+            if (login.isAccepted()) {
+                findSentReports().ifPresent(sent -> connections.onLoginClosed(account.session(), sent));
+            }
+            isLoginClosed = true;
             login.close();
         }
     }

@@ -2,7 +2,10 @@ package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
@@ -27,6 +30,7 @@ final class MemberConnections {
     private final MergeBudget mergeBudget = new MergeBudget();
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
+    private final Map<Integer, SentReports> closedLoginsBySession = new HashMap<>();
 
     MemberConnections(EventLoop loop, long maxTotalBufferedBytes) {
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
@@ -72,6 +76,21 @@ final class MemberConnections {
     void remove(MemberConnection connection) {
         getAccountConnections(connection).remove(connection);
         connections.remove(connection);
+    }
+
+    void onLoginClosed(int session, SentReports sent) {
+        closedLoginsBySession.put(session, sent);
+    }
+
+    /** Returns the backlog of each native login, and of each account's last login that has closed. */
+    List<Backlog> listBacklogs(List<StreamEnd> ends) {
+        Map<Integer, List<StreamEnd>> endsBySession = ends.stream().collect(groupingBy(StreamEnd::session));
+        List<Backlog> backlogs = new ArrayList<>();
+        closedLoginsBySession.values().forEach(sent -> backlogs.add(sent.computeBacklog(endsBySession, false)));
+        for (MemberConnection connection : connections) {
+            connection.findSentReports().ifPresent(sent -> backlogs.add(sent.computeBacklog(endsBySession, true)));
+        }
+        return backlogs;
     }
 
     void onDirectoryChange() {

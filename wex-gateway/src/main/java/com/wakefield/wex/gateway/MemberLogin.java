@@ -110,6 +110,14 @@ final class MemberLogin {
         return heldBytes;
     }
 
+    boolean isAccepted() {
+        return phase == Phase.ACCEPTED;
+    }
+
+    SentReports copySentReports() {
+        return streams.copySentReports();
+    }
+
     void trimBuffers() {
         for (SessionRoute route : routes) {
             route.trimBuffers();

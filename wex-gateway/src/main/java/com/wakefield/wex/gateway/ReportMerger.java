@@ -241,6 +241,10 @@ final class ReportMerger {
             return Math.max(1, capacity - reports.size());
         }
 
+        int getHeldCount() {
+            return reports.size();
+        }
+
         long getHeldBytes() {
             return (long) reports.size() * HEAP_BYTES_PER_REPORT;
         }

@@ -36,6 +36,10 @@ final class ReportStream {
         mergerInput = input;
     }
 
+    int getHeldCount() {
+        return mergerInput == null ? 0 : mergerInput.getHeldCount();
+    }
+
     long getHeldBytes() {
         return mergerInput == null ? 0 : mergerInput.getHeldBytes();
     }

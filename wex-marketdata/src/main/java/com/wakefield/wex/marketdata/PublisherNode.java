@@ -1,5 +1,8 @@
 package com.wakefield.wex.marketdata;
 
+import com.wakefield.wex.admin.DeliveryOperations;
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.SeenEntry;
@@ -29,6 +32,7 @@ import java.util.List;
 public final class PublisherNode implements ManagedNode {
     private final EventLoop loop;
     private final int ownPartition;
+    private final int dayCounter;
     private final MarketMetrics marketMetrics = new MarketMetrics();
     private final MatchingEngine engine;
     private final PublisherBooks books;
@@ -50,6 +54,7 @@ public final class PublisherNode implements ManagedNode {
             EventLoop loop, Disk disk, List<Disk> earlierDirectories, ClusterConfig cluster, NodeConfig node) {
         this.loop = loop;
         this.ownPartition = node.partition();
+        this.dayCounter = cluster.day().dayCounter();
         List<Listing> listings = cluster.listings().stream()
                 .filter(listing -> listing.partition() == node.partition())
                 .toList();
@@ -106,6 +111,10 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public void registerOperations(OperationRegistry registry) {
         registry.register(SeenEntry.QUERY, (operator, query) -> follower.getSeenEntry());
+        registry.register(
+                DeliveryOperations.POLL_BACKLOGS,
+                (operator, request) -> new Backlogs(
+                        dayCounter, true, List.of(new Backlog(ownPartition, true, itchFeed.isEndRecorded() ? 0 : 1))));
     }
 
     @Override

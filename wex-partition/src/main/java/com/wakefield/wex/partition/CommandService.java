@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.DeliveryOperations;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnds;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
@@ -91,6 +94,8 @@ final class CommandService {
 
     void registerOperations(OperationRegistry registry) {
         registry.registerAsync(MarketOperations.EXECUTE, this::executeCommand);
+        registry.register(
+                DeliveryOperations.READ_STREAM_ENDS, (operator, request) -> readStreamEnds(request.sessions()));
         registry.register(MarketOperations.READ_STATUS, (operator, request) -> readStatus());
         registry.register(
                 MarketOperations.READ_AUDIT_TRAIL,
@@ -293,6 +298,14 @@ final class CommandService {
                 engine.getBlockedMemberIds(),
                 symbols,
                 sessions);
+    }
+
+    private StreamEnds readStreamEnds(List<Integer> sessions) {
+        MatchingEngine engine = getPrimaryState().getEngine();
+        return new StreamEnds(sessions.stream()
+                .filter(session -> session > 0 && engine.getLastReportSequence(session) > 0)
+                .map(session -> new StreamEnd(session, partition, engine.getLastReportSequence(session)))
+                .toList());
     }
 
     private boolean isPrimary() {

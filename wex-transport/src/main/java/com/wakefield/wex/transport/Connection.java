@@ -167,6 +167,11 @@ public final class Connection {
         hasReadQuota = true;
     }
 
+    /** See {@link Socket#enableLingering}. */
+    public void enableLingering() {
+        socket.enableLingering();
+    }
+
     /** Replaces {@link ConnectionOptions#idleTimeoutNs}, once the kind of peer is known. */
     public void setIdleTimeoutNs(long timeoutNs) {
         idleTimeoutNs = timeoutNs;

@@ -31,6 +31,9 @@ public interface Socket {
     /** Makes every exception of this accepted socket's handler stop the event loop; see {@link Network#listen}. */
     default void propagateExceptions() {}
 
+    /** Lets the peer read what has been written, even if the whole network closes before this socket does. */
+    default void enableLingering() {}
+
     /** Returns false only if no input is waiting to be read. */
     default boolean mayHaveInput() {
         return true;

@@ -25,7 +25,9 @@ import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,8 @@ import picocli.CommandLine.Parameters;
             "If the current day has had no orders, DAY may be earlier, which corrects a wrong date."
         })
 final class NextDayCommand extends TopologyCommand {
+    private static final String UNDELIVERED_FILE_NAME = "undelivered.txt";
+
     @Parameters(paramLabel = "DAY", converter = TradingDayConverter.class, description = "YYYY-MM-DD or YYYYMMDD.")
     private int tradingDay;
 
@@ -76,6 +80,14 @@ final class NextDayCommand extends TopologyCommand {
             paramLabel = "P",
             description = "The first port for added nodes (default: the one after the cluster's highest).")
     private @Nullable Integer basePort;
+
+    @Option(
+            names = "--delivery-timeout",
+            paramLabel = "SECONDS",
+            defaultValue = "300",
+            description =
+                    "How long to wait for readers that lack output of the ending day (default: ${DEFAULT-VALUE}).")
+    private int deliveryTimeoutSeconds;
 
     @Override
     protected boolean acceptsLaterDay() {
@@ -118,11 +130,15 @@ final class NextDayCommand extends TopologyCommand {
     private void publishDay(AdminClient client, List<NodeConfig> runningNodes) throws IOException {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
+        if (deliveryTimeoutSeconds < 0) {
+            throw new IllegalArgumentException("--delivery-timeout " + deliveryTimeoutSeconds + " is negative");
+        }
         client.requireNoLocalEdits();
         NodeChecks.requireUsableDay(client, runningNodes);
         MatcherStatuses.readAll(client).requireNoResolvableDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
-        requireValidDate(client, primaries.waitForClosedStatuses());
+        Map<NodeConfig, PartitionStatus> initialStatuses = primaries.waitForClosedStatuses();
+        requireValidDate(client, initialStatuses);
         TradeExport.exportTrades(client, this::printProgress);
         Primaries.requireAll(primaries.callPrimaries(
                 MarketOperations.EXECUTE,
@@ -130,6 +146,8 @@ final class NextDayCommand extends TopologyCommand {
                         ReservedCommandIds.END_OF_DAY, client.getConfig().tradingDay(), "end of day", 0, List.of())));
         // Until now, another operator could have opened the market again.
         TradeExport.exportTrades(client, this::printProgress);
+        List<String> undelivered =
+                waitForReaders(client, initialStatuses.values().stream().allMatch(PartitionStatus::ended));
         Path dayDirectory =
                 client.getDirectory().getPastDayDirectory(client.getConfig().tradingDay());
         StringWriter auditTrail = new StringWriter();
@@ -138,6 +156,7 @@ final class NextDayCommand extends TopologyCommand {
         Map<NodeConfig, PartitionStatus> statuses = primaries.waitForClosedStatuses();
         int lastTradedDay = requireValidDate(client, statuses);
         TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
+        recordUndelivered(dayDirectory.resolve(UNDELIVERED_FILE_NAME), undelivered);
 
         Publication publication = client.publishNextDay(tradingDay, draft -> {
             ClusterConfig config = draft.loadConfig();
@@ -166,6 +185,30 @@ final class NextDayCommand extends TopologyCommand {
         });
         warnOfMissedNodes(publication);
         publication.requireComplete();
+    }
+
+    /** Returns a line for each reader that may lack output. A lagging one fails the command unless {@code isRepeat}. */
+    private List<String> waitForReaders(AdminClient client, boolean isRepeat) {
+        DeliveryWait.Result result = new DeliveryWait(Duration.ofSeconds(deliveryTimeoutSeconds), client.getTimeout())
+                .waitForReaders(new BacklogPoller(client)::pollDeliveries, this::printProgress);
+        if (result.timedOut() && !isRepeat) {
+            throw new IllegalStateException(
+                    "the next day has not begun, because readers lack output after --delivery-timeout "
+                            + deliveryTimeoutSeconds
+                            + "; repeat the command, which waits again and then discards that output:"
+                            + MatcherStatuses.formatLines(result.problems()));
+        }
+        return result.problems();
+    }
+
+    private void recordUndelivered(Path file, List<String> undelivered) throws IOException {
+        if (undelivered.isEmpty()) {
+            Files.deleteIfExists(file);
+        } else {
+            TextFiles.write(file, String.join("\n", undelivered) + "\n");
+            printProgress("warning: the next day discards output that these readers may lack; see " + file + ":"
+                    + MatcherStatuses.formatLines(undelivered));
+        }
     }
 
     /**

@@ -3,15 +3,19 @@ package com.wakefield.wex.fix.session;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.fix.state.UnconfirmedReports;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,10 @@ final class ActiveSession {
     private @Nullable Account configuredAccount;
     private @Nullable SessionProtocol protocol;
     private long nextInboundSeqNum;
+
+    /** The position in {@link UnconfirmedReports} after the day's last report, or -1. Only refusals follow it. */
+    private long dayEndPosition = -1;
+
     private int cancelOnDisconnectMs;
     private int unappliedLogonCount;
     private boolean restricted;
@@ -159,6 +167,24 @@ final class ActiveSession {
             LOG.warn("{} has used its share of fix_state_bytes, and can only cancel today", account.credentials());
             server.getInputs().appendRestriction(account.session());
         }
+    }
+
+    /** Counts the reports up to {@code ends} that the member has not confirmed, and asks it to confirm them. */
+    Backlog pollBacklog(SessionState state, List<StreamEnd> ends) {
+        UnconfirmedReports reports = state.getMessageStore().getUnconfirmedReports();
+        long missingCount = ends.stream()
+                .mapToLong(
+                        end -> end.countReportsAfter(state.getStreamPositions().get(end.session(), end.partition())))
+                .sum();
+        long endPosition = missingCount > 0 || dayEndPosition < 0 ? reports.getEndPosition() : dayEndPosition;
+        dayEndPosition = missingCount > 0 ? -1 : endPosition;
+        if (protocol != null && reports.getConfirmedPosition() < dayEndPosition) {
+            protocol.requestConfirmation(dayEndPosition);
+        }
+        return new Backlog(
+                account.session(),
+                protocol != null,
+                missingCount + Math.max(0, endPosition - reports.getConfirmedPosition()));
     }
 
     void scheduleSending() {

@@ -51,6 +51,13 @@ final class DeliveryProbe {
         }
     }
 
+    /** Probes now, unless an unanswered probe covers the reports before {@code position}. */
+    void requestConfirmation(long position) {
+        if (testReqId == null || probedPosition < position) {
+            sendProbeIfNeeded();
+        }
+    }
+
     private void sendProbeIfNeeded() {
         if (!sender.isSendingNewMessages()) {
             return;

@@ -95,6 +95,13 @@ public final class FixDirectory {
         return config.getFixShard(account) == shard;
     }
 
+    /** Returns the member of each session. That of a removed account remains its member's. */
+    Map<Integer, String> mapMembersBySession() {
+        Map<Integer, String> members = new LinkedHashMap<>(config.removedSessions());
+        config.accounts().forEach(account -> members.put(account.session(), account.member()));
+        return members;
+    }
+
     MemberRules getRules(Account account) {
         return requireNonNull(rulesByMember.get(account.member()));
     }

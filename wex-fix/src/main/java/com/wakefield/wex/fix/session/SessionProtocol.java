@@ -68,6 +68,13 @@ final class SessionProtocol {
         return sender;
     }
 
+    /** See {@link DeliveryProbe#requestConfirmation}. */
+    void requestConfirmation(long position) {
+        if (!loggingOut) {
+            deliveryProbe.requestConfirmation(position);
+        }
+    }
+
     void onLogon(Logon logon) {
         LOG.info("{} logged on with MsgSeqNum {}", account.credentials(), logon.msgSeqNum());
         boolean isInSequence = logon.resetsSeqNum() || logon.msgSeqNum() == session.getNextInboundSeqNum();

@@ -1,7 +1,10 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.message.MessageFormatter;
 import com.wakefield.wex.fix.message.MessageReader;
@@ -22,8 +25,10 @@ import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
@@ -116,6 +121,25 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             scheduledSenders.remove().sendMessages();
         }
         return senderCount + inputs.takeAppendedCount();
+    }
+
+    /** Polls the backlog of each session that has logged on today. */
+    public List<Backlog> pollBacklogs(List<StreamEnd> ends) {
+        Map<Integer, String> members = directory.mapMembersBySession();
+        Map<String, List<StreamEnd>> endsByMember =
+                ends.stream().collect(groupingBy(end -> members.getOrDefault(end.session(), "")));
+        List<Backlog> backlogs = new ArrayList<>();
+        for (ActiveSession session : sessions.values()) {
+            Account account = session.getAccount();
+            SessionState sessionState = state.findSession(account.session());
+            if (sessionState != null) {
+                List<StreamEnd> readableEnds = endsByMember.getOrDefault(account.member(), List.of()).stream()
+                        .filter(end -> !account.protocol().isTrading() || end.session() == account.session())
+                        .toList();
+                backlogs.add(session.pollBacklog(sessionState, readableEnds));
+            }
+        }
+        return backlogs;
     }
 
     /** See {@code ReplicaListener.onAppendAck}. */

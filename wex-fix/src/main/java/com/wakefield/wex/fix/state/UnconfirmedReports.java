@@ -28,6 +28,10 @@ public final class UnconfirmedReports {
         return messageIndexes.getLength();
     }
 
+    public long getConfirmedPosition() {
+        return confirmedEnd;
+    }
+
     public boolean isEmpty() {
         return confirmedEnd == getEndPosition();
     }

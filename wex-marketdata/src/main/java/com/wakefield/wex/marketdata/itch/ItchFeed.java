@@ -115,6 +115,11 @@ public final class ItchFeed implements AutoCloseable {
         return announcer.getState().hasEnded() && (itchServer.hasReaders() || !isEndRecorded);
     }
 
+    /** Returns whether the whole session is stored, so that this publisher can serve it on later days. */
+    public boolean isEndRecorded() {
+        return isEndRecorded;
+    }
+
     /** Replaces the ITCH accounts, and disconnects the readers whose account is not among them. */
     public void setAccounts(List<Account> accounts) {
         itchServer.setAccounts(accounts);

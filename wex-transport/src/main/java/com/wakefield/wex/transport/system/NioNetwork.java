@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,10 +120,18 @@ final class NioNetwork implements Network {
     void close() {
         wakeUpTimer.close();
         if (selector.isOpen()) {
-            selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
+            selector.keys().forEach(NioNetwork::closeChannel);
             CloseHelper.quietClose(selector);
             listeners.forEach(NioListener::releaseDescriptors);
             outgoingDescriptors.releaseAll();
+        }
+    }
+
+    private static void closeChannel(SelectionKey key) {
+        if (key.attachment() instanceof NioSocket socket && socket.isLingeringEnabled()) {
+            new LingeringClose((SocketChannel) key.channel()).start();
+        } else {
+            CloseHelper.quietClose(key.channel());
         }
     }
 

@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A connected or connecting socket of a {@link NioNetwork}. */
-final class NioSocket implements Socket {
+final class NioSocket implements Socket, Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(NioSocket.class);
 
     /** A client's first two writes are its authentication and its login. */
@@ -40,6 +40,7 @@ final class NioSocket implements Socket {
     private DescriptorBudget.@Nullable Share descriptors;
     private boolean isolated;
     private boolean readQueued;
+    private boolean lingers;
     private boolean closed;
 
     /** Starts to connect to the result of the finished {@code lookup}, and returns false if that failed immediately. */
@@ -67,7 +68,7 @@ final class NioSocket implements Socket {
     SelectionKey register(Selector selector, SocketChannel channel) throws IOException {
         try {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
-            key = channel.register(selector, interestOps, (Runnable) () -> runIsolated(selectionCallback));
+            key = channel.register(selector, interestOps, this);
             return key;
         } catch (IOException e) {
             CloseHelper.quietClose(channel);
@@ -110,6 +111,21 @@ final class NioSocket implements Socket {
     @Override
     public void propagateExceptions() {
         isolated = false;
+    }
+
+    /** Handles the selection of this socket's key. */
+    @Override
+    public void run() {
+        runIsolated(selectionCallback);
+    }
+
+    @Override
+    public void enableLingering() {
+        lingers = true;
+    }
+
+    boolean isLingeringEnabled() {
+        return lingers && !closed;
     }
 
     private void runQueuedRead() {

@@ -1,0 +1,51 @@
+package com.wakefield.wex.admin;
+
+import com.wakefield.wex.protocol.Recoveries;
+import java.util.List;
+
+/** Tells {@code wex admin next-day} which readers lack a part of the ending day's output. */
+public final class DeliveryOperations {
+    /** A partition's primary answers with the streams that have reports. */
+    public static final Operation<Sessions, StreamEnds> READ_STREAM_ENDS =
+            new Operation<>("read-stream-ends", Sessions.class, StreamEnds.class);
+
+    /** Gateways, FIX gateways and publishers answer. A FIX gateway also asks its members for a confirmation. */
+    public static final Operation<StreamEnds, Backlogs> POLL_BACKLOGS =
+            new Operation<>("poll-backlogs", StreamEnds.class, Backlogs.class);
+
+    /** Names trading sessions. */
+    public record Sessions(List<Integer> sessions) {}
+
+    /** The last report of one session in one partition. */
+    public record StreamEnd(int session, int partition, long lastReportSequence) {
+        /** The count is an estimate if a recovery lies between the two reports, but it is then positive. */
+        public long countReportsAfter(long reportSequence) {
+            return reportSequence >= lastReportSequence
+                    ? 0
+                    : Math.max(
+                            1,
+                            Recoveries.getOrdinal(lastReportSequence)
+                                    - Recoveries.getOrdinal(Math.max(0, reportSequence)));
+        }
+    }
+
+    /** The streams of one or of all partitions. */
+    public record StreamEnds(List<StreamEnd> ends) {}
+
+    /**
+     * What one reader lacks.
+     *
+     * @param reader the session of an account, or a publisher's partition
+     * @param count of reports. For a publisher, 1 until it has stored the end of its ITCH session
+     */
+    public record Backlog(int reader, boolean connected, long count) {}
+
+    /**
+     * One node's readers on the day {@code dayCounter}.
+     *
+     * @param serving false on a FIX gateway that is not the primary
+     */
+    public record Backlogs(int dayCounter, boolean serving, List<Backlog> backlogs) {}
+
+    private DeliveryOperations() {}
+}

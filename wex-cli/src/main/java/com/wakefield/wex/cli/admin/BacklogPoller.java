@@ -1,0 +1,168 @@
+package com.wakefield.wex.cli.admin;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import com.wakefield.wex.admin.DeliveryOperations;
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnds;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Asks the nodes which readers lack output of a day that has ended in every journal. */
+final class BacklogPoller {
+    private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+    /** A reader may have left logins at several gateways. */
+    private static final Comparator<Backlog> MOST_CURRENT_FIRST =
+            Comparator.comparing((Backlog backlog) -> !backlog.connected()).thenComparingLong(Backlog::count);
+
+    private final AdminClient client;
+    private final ClusterConfig config;
+    private final StreamEnds streamEnds;
+
+    enum State {
+        COMPLETE,
+        /** Connected, or served by a running node, so waiting may help. */
+        LAGGING,
+        ABSENT
+    }
+
+    /** {@code reader} is an account or a set of nodes. {@code problem} applies unless it is complete. */
+    record Delivery(String reader, State state, String problem) {}
+
+    BacklogPoller(AdminClient client) {
+        this.client = client;
+        this.config = client.getConfig();
+        List<Integer> sessions = new ArrayList<>(config.removedSessions().keySet());
+        config.accounts().stream()
+                .filter(account -> account.protocol().isTrading())
+                .forEach(account -> sessions.add(account.session()));
+        NodeReplies<StreamEnds> ends = new Primaries(client)
+                .callPrimaries(DeliveryOperations.READ_STREAM_ENDS, new DeliveryOperations.Sessions(sessions));
+        this.streamEnds = new StreamEnds(Primaries.requireAll(ends).values().stream()
+                .flatMap(reply -> reply.ends().stream())
+                .toList());
+    }
+
+    /** Returns the state of each known reader, or nothing if another command has begun the next day. */
+    Optional<List<Delivery>> pollDeliveries() {
+        List<NodeConfig> nodes = Stream.of(NodeKind.GATEWAY, NodeKind.FIX_GATEWAY, NodeKind.PUBLISHER)
+                .flatMap(kind -> config.getNodes(kind).stream())
+                .toList();
+        Map<NodeConfig, Backlogs> replies = client.callNodes(nodes, DeliveryOperations.POLL_BACKLOGS, streamEnds)
+                .replies();
+        int dayCounter = config.day().dayCounter();
+        if (replies.values().stream().anyMatch(reply -> reply.dayCounter() > dayCounter)) {
+            return Optional.empty();
+        }
+        replies.values().removeIf(reply -> reply.dayCounter() < dayCounter);
+
+        List<Delivery> deliveries = describeAccounts(replies);
+        deliveries.add(describeGateways(replies));
+        for (int shard = 0; shard < config.getFixShardCount(); shard++) {
+            deliveries.add(describeShard(shard, replies));
+        }
+        config.getNodes(NodeKind.PUBLISHER).stream()
+                .collect(groupingBy(NodeConfig::partition))
+                .values()
+                .forEach(publishers -> deliveries.add(describeItchSession(publishers, replies)));
+        return Optional.of(deliveries);
+    }
+
+    private List<Delivery> describeAccounts(Map<NodeConfig, Backlogs> replies) {
+        Map<Integer, List<Backlog>> backlogsBySession = replies.entrySet().stream()
+                .filter(reply -> reply.getKey().kind() != NodeKind.PUBLISHER)
+                .flatMap(reply -> reply.getValue().backlogs().stream())
+                .collect(groupingBy(Backlog::reader));
+        Set<Integer> sessionsWithReports =
+                streamEnds.ends().stream().map(StreamEnd::session).collect(toSet());
+        List<Delivery> deliveries = new ArrayList<>();
+        for (Account account : config.accounts()) {
+            String reader = account.credentials().username();
+            List<Backlog> backlogs = backlogsBySession.get(account.session());
+            if (backlogs != null) {
+                Backlog backlog = Collections.min(backlogs, MOST_CURRENT_FIRST);
+                State state = backlog.connected() ? State.LAGGING : State.ABSENT;
+                String problem = backlog.count() + (account.protocol().isFix() ? " unconfirmed" : " unsent")
+                        + " reports, " + (backlog.connected() ? "connected" : "not connected");
+                deliveries.add(new Delivery(reader, backlog.count() == 0 ? State.COMPLETE : state, problem));
+            } else if (sessionsWithReports.contains(account.session())) {
+                deliveries.add(new Delivery(reader, State.ABSENT, "no node that answers knows which reports it has"));
+            }
+        }
+        return deliveries;
+    }
+
+    /** The members of a gateway that does not answer move to one that does. */
+    private Delivery describeGateways(Map<NodeConfig, Backlogs> replies) {
+        List<NodeConfig> silentGateways = new ArrayList<>(config.getNodes(NodeKind.GATEWAY));
+        boolean hasAlternative = silentGateways.removeIf(replies::containsKey);
+        State state = State.COMPLETE;
+        if (!silentGateways.isEmpty()) {
+            state = !hasAlternative && hasUnresponsiveNode(silentGateways, replies) ? State.LAGGING : State.ABSENT;
+        }
+        return new Delivery("native sessions", state, "no reply from " + NodeConfig.formatNames(silentGateways));
+    }
+
+    private Delivery describeShard(int shard, Map<NodeConfig, Backlogs> replies) {
+        List<NodeConfig> nodes = config.getFixGateways(shard);
+        State state = State.COMPLETE;
+        if (selectReplies(nodes, replies).noneMatch(Backlogs::serving)) {
+            state = hasUnresponsiveNode(nodes, replies) ? State.LAGGING : State.ABSENT;
+        }
+        return new Delivery("the sessions of FIX shard " + shard, state, "no primary answers");
+    }
+
+    /** One publisher is enough, because it serves the ended session on later days. */
+    private static Delivery describeItchSession(List<NodeConfig> publishers, Map<NodeConfig, Backlogs> replies) {
+        List<Backlog> backlogs = selectReplies(publishers, replies)
+                .flatMap(reply -> reply.backlogs().stream())
+                .toList();
+        State state = State.COMPLETE;
+        if (backlogs.stream().noneMatch(backlog -> backlog.count() == 0)) {
+            state = !backlogs.isEmpty() || hasUnresponsiveNode(publishers, replies) ? State.LAGGING : State.ABSENT;
+        }
+        return new Delivery(
+                "the ITCH session of partition " + publishers.get(0).partition(),
+                state,
+                "its end is not stored at " + NodeConfig.formatNames(publishers));
+    }
+
+    private static Stream<Backlogs> selectReplies(List<NodeConfig> nodes, Map<NodeConfig, Backlogs> replies) {
+        return nodes.stream().map(replies::get).filter(Objects::nonNull);
+    }
+
+    /** The kernel accepts connections for a paused process, but not for one that is down. */
+    private static boolean hasUnresponsiveNode(List<NodeConfig> nodes, Map<NodeConfig, Backlogs> replies) {
+        return nodes.stream()
+                .anyMatch(node -> !replies.containsKey(node) && isListening(node.getEndpoint(Service.ADMIN)));
+    }
+
+    private static boolean isListening(Endpoint endpoint) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package com.wakefield.wex.gateway;
+
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** How far one login has got in its streams. */
+final class SentReports {
+    private final int readerSession;
+    private final int partitionCount;
+    private final Map<Integer, long[]> lastSequencesBySession = new HashMap<>();
+    private long bufferedCount;
+
+    SentReports(int readerSession, int partitionCount) {
+        this.readerSession = readerSession;
+        this.partitionCount = partitionCount;
+    }
+
+    void addStream(int session, int partition, long lastSequence) {
+        lastSequencesBySession.computeIfAbsent(session, unused -> new long[partitionCount])[partition] = lastSequence;
+    }
+
+    /** Counts reports that have left their streams, but not the gateway. */
+    void addBufferedReports(long count) {
+        bufferedCount += count;
+    }
+
+    Backlog computeBacklog(Map<Integer, List<StreamEnd>> endsBySession, boolean connected) {
+        long count = bufferedCount;
+        for (Map.Entry<Integer, long[]> streams : lastSequencesBySession.entrySet()) {
+            for (StreamEnd end : endsBySession.getOrDefault(streams.getKey(), List.of())) {
+                count += end.countReportsAfter(streams.getValue()[end.partition()]);
+            }
+        }
+        return new Backlog(readerSession, connected, count);
+    }
+}

@@ -1,0 +1,223 @@
+package com.wakefield.wex.system;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.client.SessionListener;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NextDayDeliveryIT extends SystemTestBase {
+    /** Their reports exceed the buffers of a gateway and of both kernels. */
+    private static final int LARGE_FILL_COUNT = 100_000;
+
+    @Test
+    void shouldDeliverAllFillsToALaggingFixDropCopy() throws IOException {
+        createCluster("--fix-shards 1 --sessions 2");
+        try (FixFillReader dropCopy = logOnDropCopy()) {
+            int expectedCount = createFills(LARGE_FILL_COUNT);
+            runWex("admin close --dir D");
+
+            WexProcess nextDay = startNextDay("");
+            waitForProgressOrExit(nextDay);
+
+            assertThat(dropCopy.countFillsUntilClosed()).isEqualTo(expectedCount);
+            assertThat(nextDay.expectSuccess().readErrors()).doesNotContain("discards");
+        }
+    }
+
+    @Test
+    void shouldFailOnceForAStalledMemberAndThenRecordWhatIsDiscarded() throws IOException {
+        createCluster("--fix-shards 1 --sessions 2");
+        Path undeliveredFile = getUndeliveredFile();
+        int firstDay = loadClusterConfig().tradingDay();
+        FixFillReader dropCopy = logOnDropCopy();
+        try (dropCopy) {
+            runWex("order enter --dir D --session native-1 buy 1 ACME 10");
+            runWex("admin close --dir D");
+            String[] expectedLines = {
+                "fix-drop-copy-1: 2 unconfirmed reports, connected", "native-1: 2 unsent reports, not connected"
+            };
+
+            startNextDay("--delivery-timeout 0").expectFailure("repeat the command", "fix-drop-copy-1");
+            assertThat(loadClusterConfig().tradingDay()).isEqualTo(firstDay);
+
+            assertThat(startNextDay("--delivery-timeout 1").expectSuccess().readErrors())
+                    .contains(expectedLines);
+            assertThat(undeliveredFile).content().contains(expectedLines);
+            assertThat(loadClusterConfig().tradingDay()).isGreaterThan(firstDay);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"native-1", "drop-copy-1"})
+    void shouldDeliverAllFillsToASlowNativeReader(String username) {
+        createCluster("--sessions 2");
+        int expectedCount = createFills(LARGE_FILL_COUNT);
+        runWex("admin close --dir D");
+        FillCounter counter = new FillCounter(MICROSECONDS.toNanos(100));
+
+        try (EventLoop loop = new EventLoop(new SystemPlatform());
+                TradingSession session = new TradingSession(loop, createOptions(username), counter)) {
+            loop.runUntil(session::isLoggedIn, 0);
+            WexProcess nextDay = startNextDay("");
+            loop.runUntil(() -> counter.terminated || counter.fillCount == expectedCount, 0);
+
+            assertThat(counter.fillCount).isEqualTo(expectedCount);
+            nextDay.expectSuccess();
+        }
+    }
+
+    @Test
+    void shouldEndTheItchSessionOfAPausedPublisher() throws IOException {
+        createCluster("--publishers 1 --sessions 2");
+        ClusterConfig config = loadClusterConfig();
+        Endpoint endpoint = config.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
+        List<JsonNode> publishers = waitForNodes(1, hasField("kind", "publisher"));
+        runWex("admin close --dir D");
+
+        try (ItchReader reader =
+                new ItchReader(config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
+            reader.logIn(endpoint);
+            WexProcess.waitUntil("the close", () -> {
+                reader.receiveMessages(endpoint);
+                return reader.getEventCodes().equals("OSQM");
+            });
+            sendSignal("STOP", publishers);
+            WexProcess nextDay = startNextDay("");
+            try {
+                waitForProgressOrExit(nextDay);
+            } finally {
+                sendSignal("CONT", publishers);
+            }
+            assertThat(nextDay.expectSuccess().readErrors())
+                    .contains("the ITCH session of partition 0")
+                    .doesNotContain("discards");
+
+            WexProcess.waitUntil("End of Session", () -> {
+                reader.receiveMessages(endpoint);
+                return reader.hasSessionEnded();
+            });
+            assertThat(reader.getEventCodes()).isEqualTo("OSQMEC");
+        }
+    }
+
+    @Test
+    void shouldNameButNotAwaitNodesThatAreDown() {
+        createCluster("--publishers 1 --sessions 2");
+        Path undeliveredFile = getUndeliveredFile();
+        runWex("admin close --dir D");
+        killNodes(waitForNodes(2, hasField("kind", "publisher").or(hasField("kind", "gateway"))));
+
+        assertThat(startNextDay("").expectSuccess().readErrors())
+                .contains("discards")
+                .doesNotContain("readers, such as");
+        assertThat(undeliveredFile).content().contains("the ITCH session of partition 0", "no reply from gateway-0");
+    }
+
+    private Path getUndeliveredFile() {
+        return workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/undelivered.txt");
+    }
+
+    private WexProcess startNextDay(String options) {
+        return startWex("admin next-day --dir D "
+                + ClusterDay.parseDate(loadClusterConfig().tradingDay()).plusDays(1) + " " + options);
+    }
+
+    private static void waitForProgressOrExit(WexProcess nextDay) {
+        WexProcess.waitUntil(
+                "the wait for readers",
+                () -> !nextDay.getHandle().isAlive() || nextDay.readErrors().contains("readers, such as"));
+    }
+
+    /** Makes native-1 trade with itself, and returns the number of its fills. */
+    private int createFills(int minFillCount) {
+        FillCounter counter = new FillCounter(0);
+        try (EventLoop loop = new EventLoop(new SystemPlatform());
+                TradingSession session = new TradingSession(loop, createOptions("native-1"), counter)) {
+            loop.runUntil(session::isCaughtUp, 0);
+            while (counter.fillCount < minFillCount) {
+                for (int index = 0; index < 100; index++) {
+                    session.enter(
+                            session.getHighestOrderId() + 1,
+                            Symbols.encode("ACME"),
+                            index % 2 == 0 ? Side.BUY : Side.SELL,
+                            1,
+                            Prices.parse("10"),
+                            TimeInForce.DAY);
+                }
+                loop.runUntil(() -> session.getUnansweredCount() == 0, 0);
+            }
+            // Its answer follows the last fill.
+            session.massCancel(Symbols.encode("ACME"));
+            loop.runUntil(() -> session.getUnansweredCount() == 0, 0);
+        }
+        return counter.fillCount;
+    }
+
+    private SessionOptions createOptions(String username) {
+        ClusterConfig config = loadClusterConfig();
+        return new SessionOptions(
+                List.of(config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER)),
+                findAccount(username).credentials(),
+                config.tradingDay());
+    }
+
+    private FixFillReader logOnDropCopy() throws IOException {
+        Account account = findAccount("fix-drop-copy-1");
+        return new FixFillReader(
+                account.credentials(),
+                loadClusterConfig().getFixEndpoints(account).get(0));
+    }
+
+    private Account findAccount(String username) {
+        return loadClusterConfig().accounts().stream()
+                .filter(account -> account.credentials().username().equals(username))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private static final class FillCounter implements SessionListener {
+        private final long delayPerReportNs;
+        private int fillCount;
+        private boolean terminated;
+
+        FillCounter(long delayPerReportNs) {
+            this.delayPerReportNs = delayPerReportNs;
+        }
+
+        @Override
+        public void onReport(ReportDecoder report) {
+            fillCount += report.reportType() == ReportType.FILLED ? 1 : 0;
+            LockSupport.parkNanos(delayPerReportNs);
+        }
+
+        @Override
+        public void onTerminate(String cause) {
+            terminated = true;
+        }
+    }
+}
