@@ -12,6 +12,7 @@ Status: fixed.
 decompressed stays, and is repaired from the peers. A damaged owner counts as another owner.
 
 **Test.** `ArchiveFaultTest.shouldStartWhileTheArchiveIsReadOnly` and `shouldStartAndFetchTheDayWhileTheArchiveIsUnreadable`;
-`ArchiveLinkTest.shouldReplaceAnArchiveWhoseOwnerFileIsNoText`.
+`ArchiveLinkTest.shouldReplaceAnArchiveWhoseOwnerFileIsNoText`. A FIX shard that derives all its messages again, as at an upgrade, is in
+`FailoverTest.shouldRebuildTheMessagesWithoutSnapshotsWhileTheArchiveIsReadOnly`.
 
 **Cost.** A replica that meets an unreadable archive copies those segments to its data disk, as it does when they are missing.

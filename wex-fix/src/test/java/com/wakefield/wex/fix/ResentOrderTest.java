@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.fix.message.WexTags;
@@ -46,6 +47,18 @@ class ResentOrderTest {
         member.sendOrder("11=A|" + flag + "|122=" + firstSendingTime);
 
         member.expectMessage("150=8|11=A|5002=100");
+    }
+
+    @Test
+    void shouldAcceptAResentCancelAfterTheClockStepsBackBeforeTheStartOfTheDay() {
+        member.enterOrder("11=A");
+        String firstSendingTime = member.formatNow();
+        exchange.getProcess(exchange.getFixPrimary()).getHost().adjustWallClock(-SECONDS.toNanos(100));
+        exchange.runForMs(5_000);
+
+        member.send("35=F|11=B|41=A|43=Y|122=" + firstSendingTime);
+
+        member.expectMessage("150=4|11=B");
     }
 
     @Test

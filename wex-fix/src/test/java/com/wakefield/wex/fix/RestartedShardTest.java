@@ -78,6 +78,18 @@ class RestartedShardTest {
     }
 
     @Test
+    void shouldNotReplayFasterThanThePrimarysDiskWrites() {
+        int orderCount = 10_000;
+        IntStream.range(0, orderCount).forEach(index -> member.enterOrder("11=" + index));
+        exchange.restartFixShardWithEmptyDisks();
+        exchange.getDisk(exchange.getFixPrimary()).setSyncLatencyNs(40_000_000);
+
+        member.logOnWithReset();
+
+        IntStream.range(0, orderCount).forEach(index -> member.expectMessage("150=0"));
+    }
+
+    @Test
     void shouldRefuseAPossibleDuplicateWhoseOrigSendingTimeIsCurrent() {
         member.enterOrder("11=A");
         restartShardAndReadEvents(1);

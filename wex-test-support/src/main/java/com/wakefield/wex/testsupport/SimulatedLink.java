@@ -10,7 +10,6 @@ public final class SimulatedLink {
     private boolean blocked;
     private boolean refusing;
     private long latencyNs = DEFAULT_LATENCY_NS;
-    private long fixedDelayNs;
     private double lossProbability;
     private long latePacketCount;
 
@@ -42,7 +41,6 @@ public final class SimulatedLink {
 
     /** Removes every fault. */
     public void reset() {
-        fixedDelayNs = 0;
         blocked = false;
         refusing = false;
         latencyNs = DEFAULT_LATENCY_NS;
@@ -62,13 +60,8 @@ public final class SimulatedLink {
         latePacketCount += delayNs > latencyNs ? 1 : 0;
     }
 
-    /** Adds a delay without jitter to each packet. */
-    public void setFixedDelayNs(long delayNs) {
-        fixedDelayNs = delayNs;
-    }
-
     long drawLatencyNs(RandomGenerator random) {
-        return fixedDelayNs + latencyNs / 2 + random.nextLong(latencyNs + 1);
+        return latencyNs / 2 + random.nextLong(latencyNs + 1);
     }
 
     boolean drawLoss(RandomGenerator random) {

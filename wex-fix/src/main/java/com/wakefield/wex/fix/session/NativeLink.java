@@ -317,7 +317,8 @@ final class NativeLink implements ConnectionHandler {
     }
 
     private boolean hasCapacity() {
-        return server.getInputs().getBacklogBytes() <= maxBacklogBytes;
+        return server.getInputs().getBacklogBytes() <= maxBacklogBytes
+                && !server.getInputs().isJournalFull(server.getLoop().getNowNs());
     }
 
     private void updateReading() {

@@ -273,8 +273,7 @@ final class SessionProtocol {
 
     private void journalRequest(Fields fields, long msgSeqNum, int refusedTag) {
         if (fields.isSet(FIX44Tags.PossDupFlag) || fields.isSet(FIX44Tags.PossResend)) {
-            long dayStartNs = server.getReplica().getStateMachine().getDayStartNs();
-            Headers.checkResendAge(fields, loop.getClock().getWallClockNs() - dayStartNs);
+            Headers.checkResendAge(fields, server.getDayAgeNs());
             arrivalNs -= Headers.getResendAgeNs(fields, gapTimeMs);
         }
         batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;

@@ -46,6 +46,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final EventLoop loop;
     private final Replica<FixState> replica;
     private final FixState state;
+    private final long startNs;
     private final InputWriter inputs;
     private final ShardLimits limits;
     private final SaveMeter saveMeter = new SaveMeter();
@@ -78,6 +79,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
+        this.startNs = loop.getNowNs();
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, saveMeter);
@@ -237,6 +239,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     void schedule(MessageSender sender) {
         scheduledSenders.add(sender);
+    }
+
+    /** Returns the age of the trading day. A step of the wall clock cannot make it less than this server's. */
+    long getDayAgeNs() {
+        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - startNs);
     }
 
     EventLoop getLoop() {
