@@ -11,6 +11,7 @@ Status: fixed.
 **Fix.** The command compares and opens the partitions that answer, and repeats that for the rest under the same command ID. It waits
 for all of them first only if `symbols.csv` has unpublished edits.
 
-**Test.** `InterruptedCommandsIT.shouldOpenHealthyPartitionsWhileItWaitsForAnother`.
+**Test.** `InterruptedCommandsIT.shouldOpenHealthyPartitionsWhileItWaitsForAnother`. It first passed without the fix, after the command's timeout, and now requires
+the opening before that.
 
 **Cost.** A difference that only a late partition has leaves the others open. The error says so.

@@ -1,6 +1,6 @@
 # Bug 256: a recovery cannot keep intact entries that are not recorded as saved
 
-Status: fixed.
+Status: partly fixed. The operator can keep those entries; the proposal cannot.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -19,4 +19,7 @@ each report would not help: a backup reports too, and one stalled disk must not 
 **Test.** `RepeatedRecoveryIT.shouldKeepAWholeJournalOnRequestAndReplaceBothPeersWithoutAQuorum`, and
 `RecoveryEvidenceTest.shouldShowALaterEpochOnlyWithEvidenceOfIt`.
 
-**Cost.** None.
+**Cost.** The proposal can void about 10 ms of saved entries, or half a second after a power loss. The command lists them as "once held", and each
+member's notice comes from the kept journal, so both are true whichever position is confirmed. The positions of all running gateways and publishers
+count. Those of a FIX shard do not, since a report's number names no journal position; nor does a checkpoint that no replica has verified (bug 119). A gateway's position
+can lack the reports that arrived after its last acknowledgement.

@@ -68,7 +68,10 @@ public record RecoveryEvidence(
                         journals.stream()
                                 .filter(JournalSummary::hasSavedEndRecord)
                                 .map(other -> LastRecovery.findInJournal(other.intactEntries())),
-                        listSavedEntries().map(entry -> new LastRecovery(entry.getRecoveryNumber(), 0)))
+                        // Position 0 is from a checkpoint that no replica has verified.
+                        listSavedEntries()
+                                .filter(entry -> entry.end().position() > 0)
+                                .map(entry -> new LastRecovery(entry.getRecoveryNumber(), 0)))
                 .reduce(recordedRecovery, LastRecovery::selectLater);
         return Recoveries.getRecoveryNumber(journal.getLastEpoch()) < last.number()
                 ? Math.min(journal.getIntactPosition(), last.survivingPosition())

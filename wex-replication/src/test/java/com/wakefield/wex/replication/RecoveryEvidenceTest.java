@@ -95,6 +95,9 @@ class RecoveryEvidenceTest {
                         .findSavedPosition(journal))
                 .isEqualTo(savedPosition);
         assertThat(findSavedPosition(backups, laterEntry)).isZero();
+        assertThat(findSavedPosition(
+                        backups, new SavedEntry(new JournalEnd(laterEntry.end().lastEpoch(), 0), 0)))
+                .isEqualTo(seenEntry.end().position());
     }
 
     @Test

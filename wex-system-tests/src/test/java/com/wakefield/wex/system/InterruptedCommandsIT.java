@@ -99,11 +99,15 @@ class InterruptedCommandsIT extends SystemTestBase {
         runAdmin("close");
         killNodes(findNodes(hasField("partition", 1)));
 
+        long startNs = System.nanoTime();
         WexProcess open = startAdmin("open --timeout 300");
         open.waitWhileRunning(() -> startAdmin("status --timeout 3")
                 .expectFailure("wex: ")
                 .readOutput()
                 .contains(" open "));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+                .as("the time until partition 0 is open")
+                .isLessThan(Duration.ofSeconds(300));
         runWex("cluster start --dir D");
 
         open.expectSuccess();

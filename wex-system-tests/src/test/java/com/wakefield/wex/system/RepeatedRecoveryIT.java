@@ -72,6 +72,7 @@ class RepeatedRecoveryIT extends SystemTestBase {
 
         IoUtil.delete(data.toFile(), false);
         Files.move(oldDisk, Files.createDirectory(data).resolve("replica-0-0"));
+        assertThat(runWex(RECOVER)).contains("replica-0-0 has missed a recovery");
         runWex(RECOVER + " --confirm " + readProposal());
 
         assertThat(runWex("journal dump --dir D --name replica-0-0"))

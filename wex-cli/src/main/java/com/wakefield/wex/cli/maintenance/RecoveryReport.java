@@ -73,6 +73,13 @@ record RecoveryReport(
                 journal.haltCause().ifPresent(cause -> output.println(replica.name() + " halted: " + cause)));
         journals.forEach((replica, journal) ->
                 journal.readError().ifPresent(cause -> output.println(replica.name() + " is unreadable: " + cause)));
+        journals.forEach((replica, journal) -> {
+            long validPosition = getEvidence().findValidPosition(journal);
+            if (validPosition < journal.getIntactPosition()) {
+                output.println(replica.name()
+                        + " has missed a recovery, which may have voided its entries after position " + validPosition);
+            }
+        });
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
         JournalSummary source = findSource().getValue();
         printLosses(output, findSource().getKey().name(), source);
