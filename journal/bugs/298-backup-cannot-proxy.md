@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The backup judged the primary by the replication link, which the other end had opened.
 
-**Fix.** With each proxy it tests the primary's FIX port. If that accepts no connection within 1 s, it closes its own until it does, or
-until the primary changes.
+**Fix.** With each proxy it tests the primary's FIX port. If that answers no probe on a new connection within 1 s, it closes its own until
+it does, or until the primary changes. A first version required only the TCP handshake, which a middlebox can complete without passing data.
 
 **Test.** `FixPortTest`.
 

@@ -52,7 +52,7 @@ final class FixPort {
     private @Nullable Endpoint primaryEndpoint;
     private long primarySeenNs;
 
-    /** From the start of a proxy until the primary's port has accepted a connection. */
+    /** From the start of a proxy until the primary's port has answered a probe. */
     private @Nullable ConnectProbe primaryProbe;
 
     private long probeStartNs;
@@ -152,7 +152,7 @@ final class FixPort {
         primaryProbe.poll();
         boolean hasTimedOut = loop.getNowNs() - probeStartNs > PRIMARY_TIMEOUT_NS;
         if (hasTimedOut && listener != null) {
-            LOG.warn("closing the FIX port until the primary's at {} accepts connections", primaryEndpoint);
+            LOG.warn("closing the FIX port until the primary's at {} responds", primaryEndpoint);
         }
         return !hasTimedOut;
     }
@@ -176,7 +176,7 @@ final class FixPort {
             waiting.enableReading();
             proxies.add(new SocketProxy(loop, socket, waiting.arrivalEstimator(), primary.get()));
             if (primaryProbe == null) {
-                primaryProbe = new ConnectProbe(loop, primary.get());
+                primaryProbe = SocketProxy.createProbe(loop, primary.get());
                 probeStartNs = loop.getNowNs();
             }
         } else if (loop.getNowNs() >= waiting.deadlineNs()) {

@@ -2,7 +2,9 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.testsupport.RawSocket;
 import com.wakefield.wex.testsupport.SimulatedLink;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ConnectProbe;
@@ -11,6 +13,7 @@ import com.wakefield.wex.transport.Socket;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,22 @@ class FixPortTest {
         assertThat(connectToBackup()).isEqualTo(ConnectProbe.Result.ACCEPTED);
     }
 
+    @Test
+    void shouldRefuseMembersWhileThePrimaryAcceptsButDoesNotReply() {
+        SimulatedProcess primary = simulation.startProcess(PRIMARY.host());
+        new FixPort(primary.getLoop(), PRIMARY, new FixedRoute(true));
+        new FixPort(simulation.startProcess(BACKUP.host()).getLoop(), BACKUP, new FixedRoute(false));
+        primary.pause();
+
+        assertThat(connectToBackup()).isEqualTo(ConnectProbe.Result.ACCEPTED);
+        assertThat(connectToBackup()).isEqualTo(ConnectProbe.Result.REFUSED);
+
+        primary.resume();
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(connectToBackup()).isEqualTo(ConnectProbe.Result.ACCEPTED);
+        assertThat(connectToBackup()).isEqualTo(ConnectProbe.Result.ACCEPTED);
+    }
+
     private ConnectProbe.Result connectToBackup() {
         ConnectProbe member = new ConnectProbe(simulation.startProcess("member").getLoop(), BACKUP);
         member.poll();
@@ -52,7 +71,7 @@ class FixPortTest {
     private record FixedRoute(boolean isPrimary) implements FixPort.Route {
         @Override
         public void serveConnection(Socket socket, ArrivalEstimator arrivalEstimator) {
-            socket.setInterest(false, false);
+            new RawSocket(socket).send(new byte[1]);
         }
 
         @Override

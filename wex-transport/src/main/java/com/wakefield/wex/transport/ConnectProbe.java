@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Tests whether an endpoint accepts TCP connections. It sends nothing on them. */
+/** Tests whether an endpoint accepts TCP connections, and optionally whether it answers a request on them. */
 public final class ConnectProbe {
     private static final long INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
@@ -22,11 +22,18 @@ public final class ConnectProbe {
 
     private final EventLoop loop;
     private final Endpoint endpoint;
+    private final ByteBuffer request;
     private @Nullable Socket socket;
     private Result result = Result.UNKNOWN;
     private long startNs;
 
     public ConnectProbe(EventLoop loop, Endpoint endpoint) {
+        this(loop, endpoint, ByteBuffer.allocate(0));
+    }
+
+    /** Unless {@code request} is empty, each attempt sends it, and counts as accepted only once a reply begins. */
+    public ConnectProbe(EventLoop loop, Endpoint endpoint, ByteBuffer request) {
+        this.request = request.slice();
         this.loop = loop;
         this.endpoint = endpoint;
         this.startNs = loop.getNowNs() - INTERVAL_NS;
@@ -44,6 +51,7 @@ public final class ConnectProbe {
         }
         if (socket == null && loop.getNowNs() - startNs >= INTERVAL_NS) {
             startNs = loop.getNowNs();
+            request.rewind();
             socket = loop.getNetwork().connect(endpoint);
             socket.setHandler(new AttemptHandler());
             socket.setInterest(true, true);
@@ -52,6 +60,18 @@ public final class ConnectProbe {
 
     public void close() {
         endAttempt(Result.UNKNOWN);
+    }
+
+    private void continueAttempt(Socket attemptSocket) throws IOException {
+        int readLength = attemptSocket.read(ByteBuffer.allocate(1));
+        if (readLength > 0 || request.limit() == 0) {
+            endAttempt(Result.ACCEPTED);
+        } else if (readLength < 0) {
+            endAttempt(Result.UNKNOWN);
+        } else {
+            attemptSocket.write(request);
+            attemptSocket.setInterest(true, request.hasRemaining());
+        }
     }
 
     private void endAttempt(Result newResult) {
@@ -66,8 +86,7 @@ public final class ConnectProbe {
         @Override
         public void onReadable() {
             try {
-                requireNonNull(socket).read(ByteBuffer.allocate(1));
-                endAttempt(Result.ACCEPTED);
+                continueAttempt(requireNonNull(socket));
             } catch (IOException e) {
                 endAttempt(
                         String.valueOf(e.getMessage()).contains("Connection refused")

@@ -90,6 +90,10 @@ final class ProxyLink implements LinkProber.Link {
         heartbeatTimer.schedule(HEARTBEAT_INTERVAL_NS);
     }
 
+    static ByteBuffer encodeProbe() {
+        return encodeHeader(ByteBuffer.allocate(HEADER_LENGTH), PROBE, 0, 0, 0);
+    }
+
     static boolean isFrameStart(byte firstByte) {
         return firstByte == VERSION_1;
     }
@@ -197,12 +201,16 @@ final class ProxyLink implements LinkProber.Link {
     }
 
     private void appendHeader(byte type, int payloadLength, long waitNs, long timeNs) {
-        connection.appendBytes(header.clear()
+        connection.appendBytes(encodeHeader(header, type, payloadLength, waitNs, timeNs));
+    }
+
+    private static ByteBuffer encodeHeader(ByteBuffer buffer, byte type, int payloadLength, long waitNs, long timeNs) {
+        return buffer.clear()
                 .put(VERSION_1)
                 .put(type)
                 .putChar((char) payloadLength)
                 .putChar((char) Requests.toQueuedUs(waitNs))
                 .putLong(timeNs)
-                .flip());
+                .flip();
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
+import com.wakefield.wex.transport.ConnectProbe;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
@@ -42,6 +43,11 @@ public final class SocketProxy {
         this.readTimer = loop.createTimer(this::updateReading);
         this.flushTimer = loop.createTimer(this::flushMember);
         link.startProbes();
+    }
+
+    /** Returns a probe that needs the primary's reply, because a middlebox can accept a connection and pass no data. */
+    public static ConnectProbe createProbe(EventLoop loop, Endpoint primaryEndpoint) {
+        return new ConnectProbe(loop, primaryEndpoint, ProxyLink.encodeProbe());
     }
 
     public boolean isClosed() {
