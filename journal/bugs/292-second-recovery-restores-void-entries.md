@@ -9,7 +9,7 @@ had been told were void became valid again.
 
 **Cause.** Journals were compared only by their saved positions, and those entries had been saved.
 
-**Fix.** A journal that lacks a recovery after which the set has served counts only up to the first entry of any recovery. The record in `D/started` and the
+**Fix.** A journal that lacks a recovery after which the set has served counts only as far as that recovery kept it (see also bug 309). The record in `D/started` and the
 other local journals have that position. If only a gateway or publisher shows the recovery, the position is unknown, and the journal counts as empty.
 
 **Test.** `RepeatedRecoveryIT.shouldNotRestoreTheEntriesThatAnEarlierRecoveryHasVoided`, and `RecoveryEvidenceTest.shouldKeepNothingThatALaterRecoveryMayHaveVoided`.

@@ -67,14 +67,15 @@ public record RecoveryEvidence(
         LastRecovery last = Stream.concat(
                         journals.stream()
                                 .filter(JournalSummary::hasSavedEndRecord)
-                                .map(other -> LastRecovery.findInJournal(other.intactEntries())),
+                                .map(other -> LastRecovery.findInJournal(
+                                        Recoveries.getRecoveryNumber(other.getLastEpoch()), other.intactEntries())),
                         // Position 0 is from a checkpoint that no replica has verified.
                         listSavedEntries()
                                 .filter(entry -> entry.end().position() > 0)
-                                .map(entry -> new LastRecovery(entry.getRecoveryNumber(), 0)))
+                                .map(entry -> new LastRecovery(entry.getRecoveryNumber(), List.of())))
                 .reduce(recordedRecovery, LastRecovery::selectLater);
         return Recoveries.getRecoveryNumber(journal.getLastEpoch()) < last.number()
-                ? Math.min(journal.getIntactPosition(), last.survivingPosition())
+                ? last.findKeptPosition(journal.intactEntries())
                 : journal.getIntactPosition();
     }
 

@@ -11,6 +11,7 @@ import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.Worker;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A file outside the data directory that names the last day on which the replica's set has saved an entry. It tells
@@ -35,10 +36,10 @@ public final class StartRecord {
 
     private record Content(ClusterDay day, LastRecovery recovery, int generation) {
         static Content read(Disk disk, String fileName) {
-            long[] values = ValueFile.read(disk, fileName, 6);
+            long[] values = ValueFile.read(disk, fileName, 5 + LastRecovery.MAX_VALUE_COUNT);
             return new Content(
                     new ClusterDay(values[0], (int) values[1], (int) values[2]),
-                    new LastRecovery((int) values[3], values[5]),
+                    LastRecovery.decodeEntries((int) values[3], values, 5),
                     (int) values[4]);
         }
 
@@ -107,13 +108,9 @@ public final class StartRecord {
             writeStarted = true;
             durable = false;
             writeStartNs = nowNs;
-            // A replica that is catching up may not have reached the recovery's entry. Its position is then a lower
-            // bound.
-            LastRecovery written = LastRecovery.selectLater(
-                    recovery,
-                    new LastRecovery(
-                            currentRecoveryNumber,
-                            LastRecovery.findInJournal(index).survivingPosition()));
+            // A replica that is catching up may not have reached the recovery's entry. It writes again then.
+            LastRecovery written =
+                    LastRecovery.selectLater(recovery, LastRecovery.findInJournal(currentRecoveryNumber, index));
             recovery = written;
             writtenJournalNumber = journalNumber;
             worker.execute(() -> writeFile(written), () -> durable = written.equals(recovery));
@@ -131,13 +128,11 @@ public final class StartRecord {
 
     private void writeFile(LastRecovery written) {
         try (ValueFile file = new ValueFile(disk, fileName)) {
-            file.write(
-                    day.clusterId(),
-                    day.dayCounter(),
-                    day.tradingDay(),
-                    written.number(),
-                    generation,
-                    written.survivingPosition());
+            file.write(LongStream.concat(
+                            LongStream.of(
+                                    day.clusterId(), day.dayCounter(), day.tradingDay(), written.number(), generation),
+                            written.encodeEntries())
+                    .toArray());
             file.sync();
         }
     }

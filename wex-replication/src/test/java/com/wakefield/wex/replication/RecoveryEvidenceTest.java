@@ -6,9 +6,12 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.log.JournalEnd;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The primary dies with unsaved entries, its successor saves others, and only the old primary's disk survives. */
 class RecoveryEvidenceTest {
@@ -91,13 +94,39 @@ class RecoveryEvidenceTest {
         JournalSummary journal = readJournal(backups.get(0));
         SavedEntry laterEntry = new SavedEntry(new JournalEnd(Recoveries.moveCounter(3, 1), savedPosition), 0);
 
-        assertThat(new RecoveryEvidence(List.of(journal), List.of(seenEntry), new LastRecovery(1, savedPosition))
+        assertThat(new RecoveryEvidence(
+                                List.of(journal),
+                                List.of(seenEntry),
+                                LastRecovery.findInJournal(
+                                        1, readJournal(oldPrimary).intactEntries()))
                         .findSavedPosition(journal))
                 .isEqualTo(savedPosition);
         assertThat(findSavedPosition(backups, laterEntry)).isZero();
         assertThat(findSavedPosition(
                         backups, new SavedEntry(new JournalEnd(laterEntry.end().lastEpoch(), 0), 0)))
                 .isEqualTo(seenEntry.end().position());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 25})
+    void shouldKeepOnlyWhatAJournalSharesWithTheForkThatARecoveryKept(int forkEpochCount) {
+        JournalSummary voidJournal = readJournal(backups.get(0));
+        backups.forEach(
+                backup -> backup.getDisk().restoreImage(oldPrimary.getDisk().createImage()));
+        replicaSet.getSimulation().getNetwork().heal();
+        IntStream.range(0, forkEpochCount).forEach(index -> replicaSet.restartAll());
+        replicaSet.saveInputs(10);
+        replicaSet.finishBackgroundWork();
+        long[] values = LastRecovery.findInJournal(1, readJournal(oldPrimary).intactEntries())
+                .encodeEntries()
+                .toArray();
+
+        RecoveryEvidence evidence =
+                new RecoveryEvidence(List.of(voidJournal), List.of(), LastRecovery.decodeEntries(1, values, 0));
+
+        assertThat(values).hasSizeLessThanOrEqualTo(LastRecovery.MAX_VALUE_COUNT);
+        assertThat(evidence.findSavedPosition(voidJournal)).isEqualTo(savedPosition);
+        assertThat(evidence.findValidPosition(voidJournal)).isEqualTo(savedPosition);
     }
 
     @Test
