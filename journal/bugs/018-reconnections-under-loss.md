@@ -21,8 +21,20 @@ subscribers, 30,000 messages/s and an outage of 0.3 s:
 | 19,000 | fbfc45e | 10,491 | 4.4 s | 8,577 |
 | 19,000 | now | 9,219 | 4.0 s | 7,356 |
 
-An idle standby connection would make each later move cheap. It was not built: it needs a new message and twice the connection quota, and
-saves nothing at the first move. The two large runs were not repeated.
+A standby connection was then built as a prototype. A subscriber unsubscribes on the connection that it leaves, gets no heartbeats there, and
+returns to it with one ping at the next silence. Its wait never doubles, which would remove the 2.9 s. These are single runs of the same copy on
+four CPUs, as connections in 10 s and `FEED_CATCH_UP` violations:
+
+| Packets/s | Unchanged | Without the doubling | The same with a standby | Never moving |
+|---|---|---|---|---|
+| 26,000 | 1,055; 0 | 750; 4 | 727; 0 | 6; 5 |
+| 24,000 | 2,499; 45 | 3,067; 80 | 2,031; 376 | 5; 3 |
+| 22,000 | 6,959; 2,677 | 8,527; 3,995 | 4,092; 2,926 | 12; 10 |
+| 19,000 | 12,105; 8,549 | 13,916; 11,186 | 7,316; 6,771 | 45; 3,081 |
+
+The standby saves 19 to 41% of the connections, but about as many books are late: the first move is as costly as before, and every move sends all
+images again. It also needs a protocol change and twice the connection quota, so it was not kept. The last column shows that the moves cause most
+of the violations, but such a subscriber never leaves a frozen relay. Some remain even then. The two large runs were not repeated.
 
 **Test.** `DelayedUpdatesTest.shouldNotReconnectBecauseOfPacketLossAlone`, an expected failure.
 
