@@ -61,6 +61,19 @@ class FixPortTest {
         assertThat(connectToBackup()).isEqualTo(ConnectProbe.Result.ACCEPTED);
     }
 
+    @Test
+    void shouldDisconnectAMemberWhoseLinkToThePrimaryIsSilent() {
+        new FixPort(simulation.startProcess(BACKUP.host()).getLoop(), BACKUP, new FixedRoute(false));
+        simulation.startProcess(PRIMARY.host()).getLoop().getNetwork().listen(PRIMARY, RawSocket::new);
+        RawSocket member = new RawSocket(
+                simulation.startProcess("member").getLoop().getNetwork().connect(BACKUP));
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(member.isClosed()).isFalse();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(member.isClosed()).isTrue();
+    }
+
     private ConnectProbe.Result connectToBackup() {
         ConnectProbe member = new ConnectProbe(simulation.startProcess("member").getLoop(), BACKUP);
         member.poll();

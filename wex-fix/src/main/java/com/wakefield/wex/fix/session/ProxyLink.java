@@ -51,7 +51,7 @@ final class ProxyLink implements LinkProber.Link {
     /** Probes cannot serve as heartbeats: they stop while a proxy reads no replies, because its member is slow. */
     private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
-    /** Time is counted in intervals, so that a pause of the primary is not taken for the proxy's silence. */
+    /** Time is counted in intervals, so that a pause of this end is not taken for the other's silence. */
     private static final int MAX_SILENT_INTERVAL_COUNT = 9;
 
     private final EventLoop loop;
@@ -62,7 +62,6 @@ final class ProxyLink implements LinkProber.Link {
     private final ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
     private final ByteBuffer payload;
     private final Timer heartbeatTimer;
-    private boolean isProxyEnd;
     private int silentIntervalCount;
     private int remainingLength;
     private long queuedNs;
@@ -100,7 +99,6 @@ final class ProxyLink implements LinkProber.Link {
 
     /** Call this at the proxy's end, which needs the primary's clock. */
     void startProbes() {
-        isProxyEnd = true;
         prober.start();
     }
 
@@ -153,10 +151,9 @@ final class ProxyLink implements LinkProber.Link {
     }
 
     private void onHeartbeatInterval() {
-        if (isProxyEnd) {
-            appendHeader(HEARTBEAT, 0, 0, 0);
-            connection.flush();
-        } else if (connection.isReadEnabled() && ++silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
+        appendHeader(HEARTBEAT, 0, 0, 0);
+        connection.flush();
+        if (connection.isReadEnabled() && ++silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
             connection.close();
         }
         if (!connection.isClosed()) {
