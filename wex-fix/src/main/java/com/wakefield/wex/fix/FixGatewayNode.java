@@ -229,9 +229,9 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         }
 
         @Override
-        public void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
+        public void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
             if (server != null && ack.epoch() == replica.getServingEpoch()) {
-                server.onAppendAck(ack, arrivalNs, ownSyncNs);
+                server.onAppendAck(peerIndex, ack, arrivalNs, ownSyncNs);
             }
         }
 

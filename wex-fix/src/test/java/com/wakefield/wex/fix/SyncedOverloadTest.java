@@ -3,8 +3,11 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Node;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,42 @@ class SyncedOverloadTest {
         assertThat(List.of(member.expectMessage("35=8"), member.expectMessage("35=8")))
                 .map(answer -> answer.get(FIX44Tags.ClOrdID) + ":" + answer.get(FIX44Tags.ExecType))
                 .containsExactlyInAnyOrder("A:0", "B:8");
+    }
+
+    @Test
+    void shouldNotCountThePathToADistantBackupWhileThePrimarysDiskIsStalled() {
+        NodeConfig primary = exchange.getFixPrimary();
+        String distantHost = exchange.getFixGateways(Node.Role.BACKUP).get(0).host();
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink(primary.host(), distantHost)
+                .setLatencyNs(12_000_000);
+        exchange.getDisk(primary).setSyncLatencyNs(12_000_000_000L);
+        countAcceptedOrders(40, 50);
+
+        assertThat(countAcceptedOrders(100, 50)).isEqualTo(100);
+    }
+
+    @Test
+    void shouldAcceptTheOrdersThatArriveLateInASlowSync() {
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(8_000_000));
+        countAcceptedOrders(1_000, 1);
+
+        // Five of eight wait less than 5 ms for the next sync.
+        assertThat(countAcceptedOrders(800, 1)).isBetween(400L, 520L);
+    }
+
+    private long countAcceptedOrders(int orderCount, int intervalMs) {
+        for (int count = 0; count < orderCount; count++) {
+            member.sendOrder("11=order-" + member.nextSeqNum);
+            exchange.runForMs(intervalMs);
+        }
+        return IntStream.range(0, orderCount)
+                .filter(index ->
+                        member.expectMessage("35=8").get(FIX44Tags.ExecType).equals("0"))
+                .count();
     }
 
     private void sendWhileBackupsPause(long durationMs, String request) {

@@ -11,7 +11,7 @@ public interface ReplicaListener {
     boolean hasDeliveredResultsAfter(long position);
 
     /** {@code ack} reached the socket at {@code arrivalNs}. {@code ownSyncNs} is this replica's value of its syncNs. */
-    default void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {}
+    default void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {}
 
     /**
      * Returns how well this node could serve as the primary, as an even number from 0 to 65,534. Each status tells the

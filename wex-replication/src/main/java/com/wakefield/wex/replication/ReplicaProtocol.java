@@ -229,6 +229,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             case AppendAckDecoder.TEMPLATE_ID -> {
                 primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
                 listener.onAppendAck(
+                        peer.getIndex(),
                         ackDecoder,
                         connection.getArrivalNs(),
                         storage.getSyncer().getRequiredSyncNs());

@@ -76,7 +76,7 @@ final class AdmissionControl {
      * socket together.
      */
     boolean refusesOrder(long arrivalNs, int batchIndex) {
-        long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveMeter.getMaxUncountedNs();
+        long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveMeter.getMaxSaveNs();
         return journalDelayNs > QueueDelayController.MAX_QUEUED_NS
                 || loop.getNowNs() - arrivalNs > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
     }

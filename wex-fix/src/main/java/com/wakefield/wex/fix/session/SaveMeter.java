@@ -1,8 +1,12 @@
 package com.wakefield.wex.fix.session;
 
 import com.wakefield.wex.protocol.codec.AppendAckDecoder;
+import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.transport.RoundTripEstimator;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures how much of a save is waiting: all but the time on the wire and the fastest recent sync. Each
@@ -14,47 +18,72 @@ final class SaveMeter {
 
     private final RoundTripEstimator wireTime = new RoundTripEstimator();
     private final RoundTripEstimator syncTime = new RoundTripEstimator();
-    private final ArrayDeque<Ack> unappliedAcks = new ArrayDeque<>();
-    private long acknowledgedPosition;
+    private final List<ArrayDeque<Ack>> unappliedAcksByPeer = Stream.generate(ArrayDeque<Ack>::new)
+            .limit(ReplicaOptions.REPLICA_COUNT)
+            .toList();
+    private long appliedPosition;
 
-    /** The first acknowledgement of the entries up to {@code endPosition}, with the times of the oldest of them. */
-    private record Ack(long endPosition, long sentNs, long wireNs, long syncNs) {}
+    /** An acknowledgement of the entries up to {@code endPosition}, with the times of the oldest of them. */
+    private record Ack(long endPosition, long sentNs, long readNs, long wireNs, long maxWireNs, long syncNs) {}
 
-    void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs, long nowNs) {
-        if (ack.storedPosition() > acknowledgedPosition && ack.echoedNs() != 0) {
-            acknowledgedPosition = ack.storedPosition();
+    void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs, long nowNs) {
+        if (ack.storedPosition() > appliedPosition && ack.echoedNs() != 0) {
             long wireNs = Math.max(0, arrivalNs - ack.echoedNs() - ack.heldNs());
-            // After a pause, an arrival time can be much too early, which must not lower the minimum.
             long maxWireNs = Math.max(wireNs, nowNs - ack.echoedNs() - ack.syncNs());
-            wireTime.addSample(maxWireNs, maxWireNs - wireNs, nowNs);
-            unappliedAcks.add(new Ack(acknowledgedPosition, ack.echoedNs(), wireNs, Math.max(ack.syncNs(), ownSyncNs)));
+            long syncNs = Math.max(ack.syncNs(), ownSyncNs);
+            unappliedAcksByPeer
+                    .get(peerIndex)
+                    .add(new Ack(ack.storedPosition(), ack.echoedNs(), nowNs, wireNs, maxWireNs, syncNs));
         }
     }
 
-    void onApplied(long appliedPosition, long nowNs) {
-        while (!unappliedAcks.isEmpty() && unappliedAcks.element().endPosition() <= appliedPosition) {
-            Ack ack = unappliedAcks.remove();
+    void onApplied(long position, long nowNs) {
+        if (position <= appliedPosition) {
+            return;
+        }
+        Ack ack = findSavingAck();
+        if (ack != null) {
+            // After a pause, an arrival time can be much too early, which must not lower the minimum.
+            wireTime.addSample(ack.maxWireNs(), ack.maxWireNs() - ack.wireNs(), nowNs);
             // Two backups can save an entry before the primary's own sync ends.
             syncTime.addSample(Math.min(ack.syncNs(), nowNs - ack.sentNs() - ack.wireNs()), nowNs);
         }
+        appliedPosition = position;
+        for (ArrayDeque<Ack> acks : unappliedAcksByPeer) {
+            while (!acks.isEmpty() && acks.element().endPosition() <= position) {
+                acks.remove();
+            }
+        }
     }
 
-    /** Returns the longest time that a save can take without any waiting. */
-    long getMaxUncountedNs() {
-        return getMaxWireNs() + syncTime.getBaseRoundTripNs();
+    /** Returns how long a save can take without a stall. It may begin just after an earlier sync has. */
+    long getMaxSaveNs() {
+        return getMaxWireNs() + 2 * syncTime.getBaseRoundTripNs();
     }
 
     /** Returns the wait of a request that was read at {@code readNs}, and whose entry is being applied. */
     long measureWaitNs(long entryPosition, long readNs, long nowNs) {
         onApplied(entryPosition, nowNs);
         long offWireNs = nowNs - readNs - wireTime.getBaseRoundTripNs();
-        Ack ack = unappliedAcks.peek();
+        Ack ack = findSavingAck();
         if (ack != null) {
             // The backup has held no entry for longer than the oldest one.
             long oldestAgeNs = nowNs - Math.min(readNs, ack.sentNs());
             offWireNs = Math.min(offWireNs, oldestAgeNs - Math.min(ack.wireNs(), getMaxWireNs()));
         }
         return Math.max(0, offWireNs - syncTime.getBaseRoundTripNs());
+    }
+
+    /** Returns the later backup's acknowledgement of the next entry. Both are needed if the primary's disk is slow. */
+    private @Nullable Ack findSavingAck() {
+        Ack latest = null;
+        for (ArrayDeque<Ack> acks : unappliedAcksByPeer) {
+            Ack ack = acks.peek();
+            if (ack != null && (latest == null || ack.readNs() > latest.readNs())) {
+                latest = ack;
+            }
+        }
+        return latest;
     }
 
     private long getMaxWireNs() {

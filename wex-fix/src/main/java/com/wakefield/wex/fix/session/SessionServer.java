@@ -145,8 +145,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     /** See {@code ReplicaListener.onAppendAck}. */
-    public void onAppendAck(AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
-        saveMeter.onAppendAck(ack, arrivalNs, ownSyncNs, loop.getNowNs());
+    public void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
+        saveMeter.onAppendAck(peerIndex, ack, arrivalNs, ownSyncNs, loop.getNowNs());
     }
 
     /** Returns whether a backup is about to acknowledge an entry. */
