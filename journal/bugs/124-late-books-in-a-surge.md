@@ -1,6 +1,6 @@
 # Bug 124: three books were late in a surge without faults
 
-Status: fixed.
+Status: open.
 
 **Found by.** A regression check with `wex load --profile surge --rate 1500000 --seconds 20 --subscribers 2500`.
 
@@ -25,8 +25,9 @@ The two columns of times differ by where the pause fell. So two causes give this
 had. A paused generator is the checker's fault. Relays that all get no CPU for half of the second leave a reader at 5 kB/s about 2.5 kB, for 1 kB
 of unread updates and ten deep books of about 150 bytes or more. That is the documented need for free cores, and is unchanged.
 
-**Fix.** Each subscriber thread records its own pauses, and the check postpones a deadline by exactly their length.
+**Attempts.** Only the first cause is fixed. Each subscriber thread records its own pauses, and the check postpones a deadline by exactly their length.
+It prints their total under `Not checked:`.
 
-**Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyThePauseOfTheRecorder`.
+**Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyThePauseOfTheRecorder`. None for the relays.
 
 **Cost.** History format 4.

@@ -6,6 +6,7 @@ import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.History;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Checks recorded histories against every {@link Promise}; see docs/checking.md.
@@ -29,6 +30,11 @@ public final class Checker {
         Digest digest = remote.merge(computeDigest(remote, histories, journals, executor));
         Findings findings = new Findings();
         digest.histories().forEach(history -> findings.addViolations(history.violations()));
+        findings.addOmission(
+                "milliseconds in which subscribers' threads did not run, which the feeds' limits do not count",
+                TimeUnit.NANOSECONDS.toMillis(digest.histories().stream()
+                        .mapToLong(HistoryDigest::pausedNs)
+                        .sum()));
         DigestComparison comparison = new DigestComparison(digest, findings);
         comparison.compareReceivers();
         if (!digest.journals().isEmpty()) {

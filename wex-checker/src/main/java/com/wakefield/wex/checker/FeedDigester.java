@@ -49,6 +49,10 @@ final class FeedDigester implements HistoryListener {
         return bookCount;
     }
 
+    long getPausedNs() {
+        return pausedNs;
+    }
+
     List<FeedDigest> buildDigests() {
         subscribers.values().forEach(subscriber -> subscriber.endCatchUps(CatchUp.NONE));
         int groupSize = (int) (1 + bookCount / TARGET_GROUP_COUNT);

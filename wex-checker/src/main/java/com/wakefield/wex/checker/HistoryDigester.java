@@ -54,6 +54,7 @@ final class HistoryDigester implements HistoryListener {
                 orders.requestCount,
                 orders.reportCount,
                 feeds.getBookCount(),
+                feeds.getPausedNs(),
                 streamDigests,
                 feeds.buildDigests(),
                 orders.findings.getViolations());

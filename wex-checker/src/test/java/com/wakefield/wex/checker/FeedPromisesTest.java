@@ -5,6 +5,7 @@ import static com.wakefield.wex.checker.ScriptedRun.ACME;
 import static com.wakefield.wex.checker.ScriptedRun.BUYER;
 import static com.wakefield.wex.checker.ScriptedRun.PRICE;
 import static com.wakefield.wex.checker.ScriptedRun.SELLER;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.digest.Promise;
@@ -296,6 +297,7 @@ class FeedPromisesTest {
         writer.recordRecorderPaused(400 * MILLISECOND_NS, 1_100 * MILLISECOND_NS);
         receiveBook(3, digestAfterTrade, isLate ? 1_411 : 1_410);
 
+        assertThat(run.checkWithJournals().toString()).containsPattern("Not checked: milliseconds .*: 400");
         assertBothChecksFind(isLate ? new Promise[] {Promise.FEED_CATCH_UP} : new Promise[0]);
     }
 

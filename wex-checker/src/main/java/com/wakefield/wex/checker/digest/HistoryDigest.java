@@ -6,6 +6,7 @@ import java.util.List;
  * The result of reading one history: the violations that it shows alone, and what must be compared with other data.
  *
  * @param id distinguishes histories with equal names from different hosts
+ * @param pausedNs the total time for which the thread of its subscribers did not run
  */
 public record HistoryDigest(
         String name,
@@ -13,6 +14,7 @@ public record HistoryDigest(
         long requestCount,
         long reportCount,
         long bookCount,
+        long pausedNs,
         List<StreamDigest> streams,
         List<FeedDigest> feeds,
         List<Violations> violations) {}
