@@ -289,7 +289,7 @@ test=gateway.ClientLibraryTest#shouldAcceptAnOrderThatFollowsACancelWhileBothAwa
   'highestSentOrderId(stored.getHighestOrderId())' 'highestSentOrderId(highestOrderId)'
 test=gateway.ClientLibraryTest#shouldMassCancelInAPartitionWhoseMarkIsUnknown \
   define_mutation mass-cancel-without-its-login RetryQueue \
-  'encoder.firstLoginNumber(massCancel.firstLoginNumber);' ''
+  'encoder.firstLoginNumber(-massCancel.firstLoginNumber);' ''
 test=gateway.ClientLibraryTest#shouldNotCancelLaterOrdersWhenTheLibraryResendsAMassCancel \
   define_mutation resend-a-mass-cancel-with-a-later-login RetryQueue \
   'massCancel.firstLoginNumber == 0' 'true'
@@ -356,7 +356,7 @@ test=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
   define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'
 define_mutation overtake-held-cancels PendingInputQueue \
-  'overdueCancels.size() > 0' 'recentInputs.isEmpty()'
+  'if (overdueCancels.size() > 0)' 'if (recentInputs.isEmpty())'
 test=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
   define_mutation never-resume-a-slow-member MemberOutput \
   'onCapacityAvailable.run();' ''

@@ -14,7 +14,7 @@ window. Separately, a session that sends faster than its gateway reads keeps a s
 reproduced but not fixed. A simulated gateway that can handle 290 orders/ms accepts 25 of 690. A fix has to make refusals much cheaper than
 they are, or slow the sender before its orders age.
 
-No scheduling at the gateway is enough. Only reading that test's 690 orders of 63 bytes takes 0.87 ms of each millisecond, and the rest pays for 60 reports. A
+No scheduling at the gateway reaches the test's 145, although it might raise the 25 to 60. Only reading that test's 690 orders of 63 bytes takes 0.87 ms of each millisecond, and the rest pays for 60 reports. A
 gateway that reads less leaves a growing queue in the sockets, and may accept nothing that has waited there for 5 ms. Bounded reads
 ([bug 21](021-flood-makes-others-busy.md)) protect the other sessions, and the test still fails with them. Only the sender can shed the excess for free.
 

@@ -21,4 +21,5 @@ session's accepted orders rose from 0 to 40 of 40. On three crowded cores, where
 **Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` passes.
 `shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` is an expected failure.
 
-**Cost.** None.
+**Cost.** More system calls for a large sender. On four cores, the gateway read a flood of 2.3, 2.7 and 2.6 million orders/s, against 2.2, 3.1 and 3.0 before.
+The other members' share of `BUSY` did not improve there: 6, 4 and 4% against 4, 4 and 2%, where runs without a flood had 1 to 7%.

@@ -11,8 +11,8 @@ Status: open.
 **Attempts.** The gateway keeps an accepted login until the partition returns, which fixes the reported case. Within 50 ms it also gives a
 copy to every other gateway, so the setting survives its failure. The setting is still lost if the member does not log in again, and every
 gateway with a copy fails during the outage. Then no running process has heard of the login, and gateways have no disk. The partition cannot
-tell that run from one without the login. Only refusing logins while any partition is down would prevent it, and that would stop cancels in
-the other partitions.
+tell that run from one without the login. Refusing logins while any
+partition is down would stop cancels in the others. Left to try: fetching the login from a partition that was up, or saving it in a file at the gateway.
 
 **Test.** In `GracePeriodTest`, `shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown` and
 `shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown` pass.
