@@ -18,6 +18,10 @@ members' reports, and was not built. A FIX connection whose input has expired is
 session's accepted orders rose from 0 to 40 of 40. On three crowded cores, where 7 to 48% were refused without a flood, two runs with one gave 92% and
 45% before, and 73% and 44% after, which shows nothing.
 
+Pausing such a FIX connection after each read was built, but not kept. On three crowded cores, another session's `BUSY` in three floods was 50 to 82% without
+a pause, 13 to 37% with 1 ms, and 16 to 26% with 3 ms, against 3 to 22% between floods. But 1 ms limits the connection to about 20,000 messages/s.
+A session that always sends more would never catch up after a stall, and its cancels would wait without bound.
+
 **Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` passes.
 `shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` is an expected failure.
 
