@@ -218,7 +218,7 @@ test=gateway.QueueLimitTest#shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsA
 test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
   define_mutation ignore-the-members-highest-sent-id RequestRouter \
   'Math.max(message.highestSentOrderId(), highestSentOrderIds[partition])' 'highestSentOrderIds[partition]'
-test=fix.FailoverTest#shouldMassCancelAfterAllThreeNodesRestartWithEmptyDisksAndAnEarlierClock \
+test=fix.FailoverTest#shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock \
   define_mutation send-a-fix-mass-cancel-without-its-login NativeLink \
   '.firstLoginNumber(firstLoginNumber)' '.firstLoginNumber(0)'
 test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId \

@@ -17,14 +17,11 @@ to 642 and 0 to 1,118 of 2,000 orders, so both were reverted. So was a margin of
 
 The wait of a save is measured. An acknowledgement echoes the send time of its oldest entry, and says how long the backup has held that
 since it reached the socket. The rest of the round trip was on the wire, and is left out up to three times its minimum. The only other time
-left out is the fastest recent sync, which is work and not a queue: counting it would refuse every FIX order on a disk that syncs in 5 ms. A
-slower sync and the wait behind another count. Backups now detect their own pauses, as the primary does.
+left out is the fastest recent sync, which is work and not a queue: counting it would refuse every FIX order on a disk that syncs in 5 ms. An
+order that arrives during an earlier save is allowed a second sync, since a partition does not count its group commit either. A slower sync
+counts. Backups now detect their own pauses, as the primary does.
 
 **Test.** `ResentOrderTest`, `SyncedOverloadTest` and `OverloadTest` in `wex-fix`, which has its released jitter again, and no warm-up orders.
 
-One released case needed the bug. In `shouldRefuseOrdersThatQueuedInTheSocketOfASlowPrimary`, an iteration takes 1 ms, and batch n leaves
-the shard after n + 1 ms. It required four or five accepted batches, because the last millisecond passed for the usual time of a save. The
-fourth has measured 4.84 ms at the shard alone, so it now requires three or four.
-
-**Cost.** Nearly every resent order gets busy, as does one that waited over 5 ms behind a gap. Uneven or slow syncs make more orders busy
+**Cost.** Nearly every resent order gets busy, as does one that waited over 5 ms behind a gap. Uneven syncs make more orders busy
 than before. An idle backup wakes every millisecond. In every replica set, an Append has 8 more bytes and its acknowledgement 24.

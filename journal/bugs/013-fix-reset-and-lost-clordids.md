@@ -1,6 +1,6 @@
 # Bug 13: A FIX reset discards answers, and a halted shard forgets ClOrdIDs
 
-Status: fixed.
+Status: open.
 
 **Found by.** A review of the documented limits against the brief.
 
@@ -26,6 +26,8 @@ member's own, as `FixPromisesTest` shows.
 bytes in a partition's journal and in its stored answer. After a loss of the journals, a partition that is down stops the session's orders
 in all partitions.
 
-Three limits remain after such a loss. A cancel is never refused, so one that is repeated before the replay ends runs again. A ClOrdID that
+It stays open for these cases after such a loss; `RestartedShardTest.shouldNotRepeatAMassCancelThatPrecedesTheReplay` is an expected
+failure. Before a partition has revealed the loss, a repeat without PossResend gets busy although its first copy took effect.
+A cancel is never refused, so one that is repeated before the replay ends runs again. A ClOrdID that
 no partition has seen, such as one that the shard answered with busy, can take effect for the first time, unless it is an order with PossResend. And the
 requests from before a mid-day upgrade have no digest.

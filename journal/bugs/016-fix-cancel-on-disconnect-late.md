@@ -1,19 +1,24 @@
 # Bug 16: Cancel on disconnect is late while a FIX shard is down
 
-Status: fixed.
+Status: open.
 
 **Found by.** A review of the documented limits against the brief.
 
-**Symptom.** The orders were canceled up to 8 s after the grace period.
+**Symptom.** The orders were canceled up to 8 s after the grace period. Now a period of 5 s or more ends on time once the failure is
+noticed, which takes up to 3 s. A shorter one still lasts 5 s.
 
 **Cause.** The partitions see only that the native login has ended, and added 5 s to the period.
 
-**Fix.** The login has the member's own period. A partition's primary applies it once two of the shard's replication ports refuse
-connections, since no quorum runs then. A port counts only if it has accepted before, which rules out a standing firewall rule. Otherwise
-the period is at least 5 s: a silent shard looks the same as a connected member whose link is leaving a silent order gateway, which takes
-over 2 s, and the guarantees forbid canceling that member's orders. That is within the bound of fbfc45e.
+**Attempts.** They now wait for the larger of the period and 5 s. A silent shard looks the same to them as a connected member whose link is
+moving away from a silent order gateway, which takes over 2 s. Canceling sooner would cancel that member's orders, which the guarantees
+forbid.
 
-**Test.** `CancelOnDisconnectTest` in `wex-fix`. Its case of a primary without backups required at least 5 s, and now requires 2.5 to 5.5 s.
+A proof of an exit was built and reverted. A partition's primary applied the short period once two of the shard's replication ports, which
+had accepted before, refused connections. On real processes, a period of 1 s then ended after 1.07 s. But a firewall that starts to reject
+looks the same. Together with a silent order gateway, that canceled a connected member's orders, whereas the delay is within the bound that
+fbfc45e promised. Requiring every order gateway to see the refusals too is left to try.
 
-**Cost.** Partitions' primaries connect to the FIX gateways' replication ports. If a firewall starts to reject them, a short period can end
-while the login is moving.
+**Test.** `CancelOnDisconnectTest` in `wex-fix`, in which `shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown` is an expected
+failure. `shouldCancelNothingIfAnOrderGatewayFailsWhileTheShardRefusesThePartitions` has the case against that attempt.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Bug 86: A cancel that names a refused replace finds no order
 
-Status: fixed.
+Status: open.
 
 **Found by.** An independent tester of FIX.
 
@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** Both kinds of ClOrdID name their order without being used up, and the newest are kept instead of the first. Each order also
 keeps its latest, whatever other orders get. Beyond those, a cancel's OrderID finds the order.
 
-**Test.** `CancelTargetTest`.
+**Test.** `CancelTargetTest`, in which `shouldCancelByARefusedClOrdIdThatManyOthersHaveSuperseded` is an expected failure.
 
 **Cost.** One more table entry for each order. One limit remains: without its OrderID, a cancel finds no order by a refused ClOrdID that a later
 refused one of the same order has superseded, once 1,000 more have been superseded. The guide of fbfc45e stated no limit. But a session can

@@ -7,10 +7,11 @@ Status: fixed.
 **Symptom.** With one backup 12 ms away, 216 of 216 orders got busy during the stall. With syncs of 8 ms on all nodes and no fault, 94% did.
 
 **Cause.** The fix of bug 8 took the time on the wire from the first acknowledgement, but without the primary's copy the second saves an
-entry. It also refused orders on arrival once the oldest unsaved entry was 5 ms older than one sync, although a save can span two.
+entry. It also allowed one sync per save, although a group commit can span two.
 
-**Fix.** It uses the later of the acknowledgements that have arrived when the entry is applied, and allows two syncs on arrival.
+**Fix.** It uses the later of the acknowledgements that have arrived when the entry is applied, and allows two syncs to an order that
+arrives during an earlier save.
 
-**Test.** `SyncedOverloadTest.shouldNotCountThePathToADistantBackupWhileThePrimarysDiskIsStalled` and `shouldAcceptTheOrdersThatArriveLateInASlowSync`.
+**Test.** `SyncedOverloadTest.shouldNotCountThePathToADistantBackupWhileThePrimarysDiskIsStalled` and `shouldAcceptAStreamOfOrdersWithSteadySlowSyncs`.
 
-**Cost.** That of bug 8 remains: with continuous syncs of 8 ms, 35 to 50% of the simulated orders wait over 5 ms for the next, and get busy.
+**Cost.** The 5 ms of such an order leave out one more sync.

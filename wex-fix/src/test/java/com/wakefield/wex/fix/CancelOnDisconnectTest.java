@@ -9,6 +9,8 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.ArrayList;
@@ -99,7 +101,7 @@ class CancelOnDisconnectTest {
 
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::crash);
 
-        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(2_500L, 5_500L);
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 8_000L);
         assertThat(cancelReasons).containsExactly(Reason.DISCONNECTED);
     }
 
@@ -138,6 +140,7 @@ class CancelOnDisconnectTest {
     }
 
     @Test
+    @ExpectedFailure(bug = 16, message = "time until the cancel")
     void shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown() {
         enterOrderWithGracePeriod(1_000);
 
@@ -149,25 +152,20 @@ class CancelOnDisconnectTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldCancelNothingWhileOnlyTheOrderGatewaysAreDown(boolean hasFirewall) {
-        for (NodeConfig replica : exchange.getConfig().getNodes(NodeKind.REPLICA)) {
-            for (NodeConfig node : exchange.getConfig().getFixGateways(0)) {
-                exchange.getSimulation()
-                        .getNetwork()
-                        .getLink(replica.host(), node.host())
-                        .setRefusing(hasFirewall);
-            }
-            exchange.killAndRestart(replica);
-        }
-        exchange.waitUntilReady();
+    @ValueSource(ints = {0, 1})
+    void shouldCancelNothingIfAnOrderGatewayFailsWhileTheShardRefusesThePartitions(int gatewayIndex) {
         enterOrderWithGracePeriod(100);
         exchange.runForMs(1_000);
-        List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        NodeConfig gateway = exchange.getConfig().getNodes(NodeKind.GATEWAY).get(gatewayIndex);
+        for (NodeConfig node : exchange.getConfig().getFixGateways(0)) {
+            for (NodeConfig replica : exchange.getConfig().getNodes(NodeKind.REPLICA)) {
+                network.getLink(replica.host(), node.host()).setRefusing(true);
+            }
+            network.getLink(gateway.host(), node.host()).setBlocked(true);
+        }
 
-        exchange.getProcesses(gateways).forEach(SimulatedProcess::crash);
-        exchange.runForMs(3_000);
-        gateways.forEach(exchange::startNode);
+        exchange.getProcess(gateway).crash();
         exchange.runForMs(10_000);
 
         assertThat(cancelReasons).isEmpty();

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,12 @@ class CancelTargetTest {
         member.send("35=F|11=cancel|" + target);
 
         member.expectMessage("150=4|37=1000");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 86, message = "5002=\"102\"")
+    void shouldCancelByARefusedClOrdIdThatManyOthersHaveSuperseded() {
+        shouldCancelBehindManyReplacesPastTheLimit("41=replace-100");
     }
 
     @Test

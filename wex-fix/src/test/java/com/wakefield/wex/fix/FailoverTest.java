@@ -236,6 +236,26 @@ class FailoverTest {
         member.expectMessage("35=r|533=1");
     }
 
+    /** Its order ID is below the earlier order's, because the replay has not raised it yet. */
+    @Test
+    void shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        exchange.getProcesses(exchange.getConfig().getFixGateways(0))
+                .forEach(process -> process.getHost().adjustWallClock(-30_000_000_000L));
+        exchange.restartFixShardWithEmptyDisks();
+        member.reconnect();
+        member.nextSeqNum = 1;
+
+        member.sendLogon("141=Y");
+        member.send("35=q|11=B|530=7");
+
+        member.expectMessage("35=A|34=1");
+        member.expectMessage("150=0|37=1000");
+        member.expectMessage("150=4|37=1000");
+        member.expectMessage("35=r|533=1");
+    }
+
     /** An upgrade ignores the snapshots too. */
     @Test
     void shouldRebuildTheMessagesWithoutSnapshotsWhileTheArchiveIsReadOnly() {

@@ -249,8 +249,8 @@ class OverloadTest {
         }
         primary.setIterationListener(() -> {});
 
-        // An iteration takes 1 ms, and reads 135 to 145 orders. The next one forwards them.
-        assertThat(countAcceptedOrders(member, 2_000)).isBetween(3 * 135, 4 * 145);
+        // An iteration takes 1 ms, and reads 135 to 145 orders.
+        assertThat(countAcceptedOrders(member, 2_000)).isBetween(4 * 135, 5 * 145);
         member.enterOrder("11=after the overload");
     }
 

@@ -2,6 +2,7 @@ package com.wakefield.wex.fix;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
@@ -202,6 +203,24 @@ class RestartedShardTest {
         member.sendOrder("11=A");
 
         member.expectMessage("150=8|11=A|5002=101|39=0");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 13, message = "5002=\"101\"")
+    void shouldNotRepeatAMassCancelThatPrecedesTheReplay() {
+        member.send("35=q|11=all|530=7");
+        member.expectMessage("35=r");
+        member.enterOrder("11=A");
+        exchange.restartFixShardWithEmptyDisks();
+        member.reconnect();
+        member.nextSeqNum = 1;
+
+        member.sendLogon("141=Y");
+        member.send("35=q|11=all|530=7");
+
+        member.expectMessage("35=A");
+        member.expectMessage("150=0");
+        member.expectMessage("35=r|5002=101");
     }
 
     /** Each failed connection takes a login number, so no partition refuses the first login as stale. */

@@ -6,7 +6,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,26 +61,6 @@ class SyncedOverloadTest {
     }
 
     @Test
-    void shouldCountTheWaitBehindASlowSyncButNotTheSyncItself() {
-        exchange.getConfig()
-                .getFixGateways(0)
-                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(10_000_000));
-        for (int index = 0; index < 20; index++) {
-            member.sendOrder("11=sample-" + index);
-            member.expectMessage("35=8");
-            exchange.runForMs(50);
-        }
-
-        member.sendOrder("11=A");
-        exchange.runForMs(2);
-        member.sendOrder("11=B");
-
-        assertThat(List.of(member.expectMessage("35=8"), member.expectMessage("35=8")))
-                .map(answer -> answer.get(FIX44Tags.ClOrdID) + ":" + answer.get(FIX44Tags.ExecType))
-                .containsExactlyInAnyOrder("A:0", "B:8");
-    }
-
-    @Test
     void shouldNotCountThePathToADistantBackupWhileThePrimarysDiskIsStalled() {
         NodeConfig primary = exchange.getFixPrimary();
         String distantHost = exchange.getFixGateways(Node.Role.BACKUP).get(0).host();
@@ -96,14 +75,16 @@ class SyncedOverloadTest {
     }
 
     @Test
-    void shouldAcceptTheOrdersThatArriveLateInASlowSync() {
+    void shouldAcceptAStreamOfOrdersWithSteadySlowSyncs() {
         exchange.getConfig()
                 .getFixGateways(0)
                 .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(8_000_000));
         countAcceptedOrders(1_000, 1);
 
-        // Five of eight wait less than 5 ms for the next sync.
-        assertThat(countAcceptedOrders(800, 1)).isBetween(400L, 520L);
+        assertThat(countAcceptedOrders(800, 1)).isEqualTo(800);
+        exchange.runForMs(50);
+        sendWhileBackupsPause(7, TestInitiator.formatOrder("11=A"));
+        member.expectMessage("150=8|11=A|5002=100");
     }
 
     private long countAcceptedOrders(int orderCount, int intervalMs) {

@@ -2,7 +2,6 @@ package com.wakefield.wex.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ControlInputs;
@@ -40,7 +39,6 @@ final class DisconnectMonitor {
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
-    private final FixShardMonitor fixShards;
     private final Timer pollTimer;
     private final Long2ObjectHashMap<Presence> presencesByLoginToken = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<Disconnection> disconnectionsBySession = new Int2ObjectHashMap<>();
@@ -56,18 +54,13 @@ final class DisconnectMonitor {
     }
 
     /** {@code canceledOrderId} is the mark at the last cancel. Orders that were in flight can raise the mark later. */
-    private record Disconnection(long loginToken, long startNs, long canceledOrderId) {}
+    private record Disconnection(long loginToken, long deadlineNs, long canceledOrderId) {}
 
     DisconnectMonitor(EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer) {
         this.loop = loop;
         this.replica = replica;
         this.sequencer = sequencer;
         this.pollTimer = loop.createTimer(this::pollSessions);
-        this.fixShards = new FixShardMonitor(loop);
-    }
-
-    void applyConfig(ClusterConfig config) {
-        fixShards.applyConfig(config);
     }
 
     /** Call this before the gateways learn the new role. They then tell a primary about their logins again. */
@@ -124,7 +117,6 @@ final class DisconnectMonitor {
             return;
         }
         presencesByLoginToken.values().removeIf(presence -> presence.expiryNs() <= loop.getNowNs());
-        fixShards.poll();
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         for (int session = engine.findNextCancelOnDisconnectSession(0);
                 session > 0;
@@ -147,24 +139,28 @@ final class DisconnectMonitor {
     }
 
     private boolean cancelOrdersIfDue(MatchingEngine engine, int session) {
-        int gracePeriodMs = fixShards.pollGracePeriodMs(session, engine.getGracePeriodMs(session));
         long loginToken = engine.getLoginToken(session);
         long mark = engine.getHighestOrderId(session);
         int orderCount = engine.getOpenOrderCount(session);
         Disconnection disconnection = disconnectionsBySession.get(session);
         if (disconnection == null || disconnection.loginToken() != loginToken) {
-            disconnectionsBySession.put(session, new Disconnection(loginToken, loop.getNowNs(), 0));
+            long deadlineNs = loop.getNowNs() + MILLISECONDS.toNanos(engine.getGracePeriodMs(session));
+            disconnectionsBySession.put(session, new Disconnection(loginToken, deadlineNs, 0));
             return false;
         }
-        if (loop.getNowNs() < disconnection.startNs() + MILLISECONDS.toNanos(gracePeriodMs)
+        if (loop.getNowNs() < disconnection.deadlineNs()
                 || orderCount == 0
                 || mark == disconnection.canceledOrderId()
                 || mayBeConnected(session, engine.getLoginNumber(session))) {
             return false;
         }
-        disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.startNs(), mark));
+        disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));
         sequencer.appendOwnInput(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
-        LOG.info("session {} did not return within {} ms; canceling its {} orders", session, gracePeriodMs, orderCount);
+        LOG.info(
+                "session {} did not return within {} ms; canceling its {} orders",
+                session,
+                engine.getGracePeriodMs(session),
+                orderCount);
         return true;
     }
 }

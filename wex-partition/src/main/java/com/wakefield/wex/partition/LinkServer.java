@@ -75,7 +75,7 @@ final class LinkServer implements Acceptor {
         this.stallDetector = new StallDetector(replica);
         this.loginFilter = new LoginFilter(replica);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
-        onConfigChange(config);
+        gatewayRoutes.applyConfig(config);
         // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
         loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
@@ -89,7 +89,6 @@ final class LinkServer implements Acceptor {
 
     void onConfigChange(ClusterConfig newConfig) {
         gatewayRoutes.applyConfig(newConfig);
-        disconnectMonitor.applyConfig(newConfig);
     }
 
     void onServingRoleChange() {

@@ -9,6 +9,7 @@ import com.wakefield.wex.client.GatewayFinder;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
@@ -47,6 +48,11 @@ import org.slf4j.LoggerFactory;
 final class NativeLink implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(NativeLink.class);
 
+    /**
+     * The partitions cancel on disconnect if the shard is down. They cannot tell that from a link that is moving to
+     * another order gateway or FIX node, which takes less than this.
+     */
+    private static final int MIN_NATIVE_GRACE_PERIOD_MS = 5_000;
     /** A drop copy may replay a whole day, behind which orders must not queue. */
     private static final int MAX_DROP_COPY_BACKLOG_BYTES = 64 * 1024;
 
@@ -198,11 +204,14 @@ final class NativeLink implements ConnectionHandler {
         FixDirectory directory = server.getDirectory();
         gatewayFinder.enableQueries(opened, directory.getGateway(gatewayIndex), directory.getGateways());
         state.getStreamPositions().appendResumeMessages(opened);
+        int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
+                ? CancelOnDisconnect.OFF
+                : Math.max(state.getCancelOnDisconnectMs(), MIN_NATIVE_GRACE_PERIOD_MS);
         opened.append(new LoginEncoder())
                 .tradingDay(server.getDirectory().getTradingDay())
                 .loginNumber(state.getLoginNumber())
                 .replayStart(ReplayStart.START_OF_DAY)
-                .cancelOnDisconnectMs(state.getCancelOnDisconnectMs());
+                .cancelOnDisconnectMs(gracePeriodMs);
         replayingPartitions.set(
                 0, replayEndsByPartition.length, account.protocol().isTrading());
     }

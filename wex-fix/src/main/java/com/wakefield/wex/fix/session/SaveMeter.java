@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures how much of a save is waiting: all but the time on the wire and the fastest recent sync. Each
+ * Measures how much of a save is waiting: all but the time on the wire and its syncs, at their fastest. Each
  * acknowledgement says how long the backup has held its entries, so the rest of its round trip was on the wire.
  */
 final class SaveMeter {
@@ -22,6 +22,7 @@ final class SaveMeter {
             .limit(ReplicaOptions.REPLICA_COUNT)
             .toList();
     private long appliedPosition;
+    private long appliedNs;
 
     /** An acknowledgement of the entries up to {@code endPosition}, with the times of the oldest of them. */
     private record Ack(long endPosition, long sentNs, long readNs, long wireNs, long maxWireNs, long syncNs) {}
@@ -49,6 +50,7 @@ final class SaveMeter {
             syncTime.addSample(Math.min(ack.syncNs(), nowNs - ack.sentNs() - ack.wireNs()), nowNs);
         }
         appliedPosition = position;
+        appliedNs = nowNs;
         for (ArrayDeque<Ack> acks : unappliedAcksByPeer) {
             while (!acks.isEmpty() && acks.element().endPosition() <= position) {
                 acks.remove();
@@ -71,7 +73,9 @@ final class SaveMeter {
             long oldestAgeNs = nowNs - Math.min(readNs, ack.sentNs());
             offWireNs = Math.min(offWireNs, oldestAgeNs - Math.min(ack.wireNs(), getMaxWireNs()));
         }
-        return Math.max(0, offWireNs - syncTime.getBaseRoundTripNs());
+        // A group commit first finishes the sync that is in progress.
+        int syncCount = readNs < appliedNs ? 2 : 1;
+        return Math.max(0, offWireNs - syncCount * syncTime.getBaseRoundTripNs());
     }
 
     /** Returns the later backup's acknowledgement of the next entry. Both are needed if the primary's disk is slow. */
