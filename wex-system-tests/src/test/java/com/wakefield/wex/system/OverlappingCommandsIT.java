@@ -200,11 +200,12 @@ class OverlappingCommandsIT extends SystemTestBase {
     }
 
     private void repeatCommand(Invocation failure) {
-        if (failure.arguments.equals("publish-config")) {
-            // That command refuses an outdated copy.
-            runWex("admin status --dir " + failure.directory);
-        }
         WexProcess repeat = startRepeat(failure);
+        if (failure.arguments.equals("publish-config") && repeat.waitForExit() != 0) {
+            // Another change came first, possibly an interrupted one that this repeat has finished.
+            repeat.expectFailure("was outdated and has been updated");
+            repeat = startRepeat(failure);
+        }
         if (failure.arguments.startsWith("replace") && repeat.waitForExit() != 0) {
             // An earlier attempt has started the replacement.
             repeat.expectFailure("only a node that is down can be replaced");
