@@ -240,6 +240,39 @@ class DamagedFileTest {
     }
 
     @Test
+    void shouldNotApplyAnOldTailThatItsSuccessorsEntriesHaveYetToOverwrite() {
+        TestReplica primary = replicaSet.waitForPrimary();
+        String name = primary.listFiles("journal-.*log").get(0);
+        long fileOffset = SegmentHeader.LENGTH
+                + primary.getReplica().getEndPosition() % TestReplicaSet.LOG_SIZES.segmentLength()
+                - 1;
+        replicaSet
+                .getBackups()
+                .forEach(peer -> replicaSet
+                        .getSimulation()
+                        .getNetwork()
+                        .getLink(
+                                primary.getProcess().getHost().getName(),
+                                peer.getProcess().getHost().getName())
+                        .setBlocked(true));
+        replicaSet.appendInput(primary.getReplica());
+        replicaSet.finishBackgroundWork();
+        primary.losePower();
+        replicaSet.saveInputs(2);
+
+        // The last saved entry is damaged at the start, and then intact again, as after the first write of a repair.
+        primary.getDisk().flipBit(name, fileOffset, 0);
+        primary.start();
+        replicaSet.getSimulation().runFor(Duration.ofMillis(100));
+        primary.getDisk().flipBit(name, fileOffset, 0);
+        primary.getDisk().stallWrites(Duration.ofSeconds(5).toNanos());
+        replicaSet.getSimulation().getNetwork().heal();
+        replicaSet.finishBackgroundWork();
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldTakeTheIdentityFromASnapshotWhenAllOtherFilesWithOneAreDeleted() {
         backup.crash();
         backup.listFiles("(?!snapshot-|synced-end).*").forEach(disk::delete);

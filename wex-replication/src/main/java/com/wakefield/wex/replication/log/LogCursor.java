@@ -82,8 +82,9 @@ public final class LogCursor {
             if (!misaligned) {
                 handler.onRecords(log.getCache().getBuffer(), log.getCacheOffset(position), length);
             }
-        } else {
-            startLoad(position, limitPosition);
+        } else if (position < log.getWrittenPosition()) {
+            // After that position, a file can still hold valid records of an epoch that was never saved.
+            startLoad(position, Math.min(limitPosition, log.getWrittenPosition()));
         }
         position += length;
         return length;
