@@ -23,7 +23,7 @@ promise must survive its own restart and old disk, which is the same problem aga
 
 The case in which the third replica is only cut off from the primary is fixed; see bug 71.
 
-**Fix.** At a clean stop with exactly one live peer, a recovered C ends all its part in the protocol. It sends A its epoch, its journal's end and the checksum
+**Fix.** At a clean stop with at most one live peer, a recovered C ends all its part in the protocol. It sends A its epoch, its journal's end and the checksum
 of the last entry, and syncs. A keeps that in memory, and returns it to the first later process of C that connects. If that process has exactly that journal, it adopts the epoch and is recovered.
 
 This is safe because the result is the state of a C that was paused and lost its connections:

@@ -17,7 +17,7 @@ right in both. Cutting voids fills with a true notice, whereas keeping would tra
 each report would not help: a backup reports too, and one stalled disk must not delay an order.
 
 **Test.** `RepeatedRecoveryIT.shouldKeepAWholeJournalOnRequestAndReplaceBothPeersWithoutAQuorum`, and
-`RecoveryEvidenceTest.shouldShowALaterEpochOnlyWithEvidenceOfIt`.
+`RecoveryEvidenceTest.shouldShowALaterEpochOnlyWithEvidenceOfIt`. `shouldProposeEverySavedEntryOfTheOnlyJournal` is an expected failure.
 
 **Cost.** The proposal can void about 10 ms of saved entries, or half a second after a power loss. The command lists them as "once held", and each
 member's notice comes from the kept journal, so both are true whichever position is confirmed. The positions of all running gateways and publishers

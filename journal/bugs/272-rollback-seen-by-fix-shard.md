@@ -1,6 +1,6 @@
 # Bug 272: a rolled-back partition trades on, although a FIX shard has its lost reports
 
-Status: fixed for a FIX shard. A publisher's checkpoint cannot halt a set.
+Status: fixed for a FIX shard. Open for a publisher's checkpoint.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -11,7 +11,7 @@ cancels got no answer, and it later skipped a real fill.
 
 **Fix.** It sends that position to the primary, which halts the set if it lacks the report too. A position from before a recovery never halts it.
 
-**Test.** `PartitionRollbackTest`.
+**Test.** `PartitionRollbackTest`. `RollbackScenarioTest.shouldHaltWhenARestartedPublishersCheckpointHasLostEntries` is an expected failure.
 
 **Cost.** A shard whose journals are from a copy of the cluster, and ahead of the partition, halts it too. A shard that is down until the
 session's stream has passed its position again shows nothing, since a position has no checksum.

@@ -5,8 +5,8 @@ import com.wakefield.wex.protocol.codec.FinalStateEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +29,7 @@ final class CleanRestart {
     private final Storage<?> storage;
     private final Map<Peer, FinalState> finalStatesByPeer = new HashMap<>();
     private @Nullable Connection witnessConnection;
+    private boolean resumed;
 
     private record FinalState(long epoch, JournalEnd end, int lastChecksum, long savedPosition) {
         void appendTo(Connection connection, int replicaIndex) {
@@ -51,24 +52,27 @@ final class CleanRestart {
     }
 
     /**
-     * If this replica is recovered and exactly one peer is alive, sends it the final state, closes the peer set and
-     * returns true.
+     * If this replica is recovered and at most one peer is alive, sends the final state to the one heard last, closes
+     * the peer set and returns true.
      */
     boolean trySendFinalState(long nowNs) {
-        List<Peer> livePeers =
-                peerSet.getPeers().stream().filter(peer -> peer.isAlive(nowNs)).toList();
+        Peer witness = peerSet.getPeers().stream()
+                .filter(Peer::hasAnswered)
+                .max(Comparator.comparingLong(peer -> peer.getConnection().getLastFrameNs()))
+                .orElse(null);
         if (state.isRecovering()
-                || livePeers.size() != 1
+                || witness == null
+                || peerSet.getPeers().stream().allMatch(peer -> peer.isAlive(nowNs))
                 || storage.getJournalEnd().position() == 0) {
             return false;
         }
         // The status passes on the generations and the entries that consumers have seen.
         peerSet.broadcastStatus();
-        witnessConnection = livePeers.get(0).getConnection();
+        witnessConnection = witness.getConnection();
         new FinalState(state.getEpoch(), storage.getJournalEnd(), getLastChecksum(), state.getSavedPosition())
                 .appendTo(witnessConnection, ownIndex);
         peerSet.close();
-        LOG.info("sent the final state to {}", livePeers.get(0));
+        LOG.info("sent the final state to {}", witness);
         return true;
     }
 
@@ -76,6 +80,10 @@ final class CleanRestart {
     boolean isStopPending() {
         return witnessConnection != null
                 && (witnessConnection.isOpen() || !storage.getSyncer().isIdle());
+    }
+
+    boolean hasResumed() {
+        return resumed;
     }
 
     void onFinalState(Peer sender, FinalStateDecoder message) {
@@ -111,6 +119,7 @@ final class CleanRestart {
             state.adoptEpoch(finalState.epoch());
             state.advanceSavedPosition(finalState.savedPosition());
             state.setRole(ReplicaRole.BACKUP);
+            resumed = true;
             LOG.info(
                     "resumed from the final state in epoch {} at position {}",
                     state.getEpoch(),

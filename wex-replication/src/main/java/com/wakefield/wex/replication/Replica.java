@@ -308,6 +308,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return protocol.isStopPending();
     }
 
+    /** Returns whether this process has continued from the final state of a clean stop, instead of recovering. */
+    public boolean hasResumed() {
+        return protocol.hasResumed();
+    }
+
     /** Stops every reachable replica of the set until an operator intervenes. Never returns. */
     public void haltSet(String cause) {
         protocol.halt(cause);

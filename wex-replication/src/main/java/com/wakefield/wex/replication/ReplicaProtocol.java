@@ -137,6 +137,10 @@ final class ReplicaProtocol implements PeerSet.Handler {
         }
     }
 
+    boolean hasResumed() {
+        return cleanRestart.hasResumed();
+    }
+
     boolean isStopPending() {
         return cleanRestart.isStopPending();
     }

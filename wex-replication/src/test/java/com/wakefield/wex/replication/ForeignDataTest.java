@@ -121,14 +121,19 @@ class ForeignDataTest {
         replicaSet.assertConvergence();
     }
 
-    @Test
-    void shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition(boolean restoresOldDisk) {
+        SimulatedDisk.Image image = replicas.get(0).getDisk().createImage();
         replicaSet.saveInputs(2);
         lastReplica.crash();
         replicaSet.saveInputs(5);
         replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
         replicas.get(0).getDisk().wipe();
+        if (restoresOldDisk) {
+            replicas.get(0).getDisk().restoreImage(image);
+        }
         replicas.get(1)
                 .getDisk()
                 .flipBit(replicas.get(1).listFiles("journal-.*log").get(0), SegmentHeader.LENGTH + 700, 0);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,6 +77,14 @@ class RecoveryEvidenceTest {
         assertThat(findSavedPosition(backups.subList(0, 1), seenEntry))
                 .isEqualTo(seenEntry.end().position());
         assertThat(findSavedPosition(backups)).isEqualTo(seenEntry.end().position());
+    }
+
+    @Test
+    @ExpectedFailure(bug = 256, message = "the proposal from one journal")
+    void shouldProposeEverySavedEntryOfTheOnlyJournal() {
+        assertThat(findSavedPosition(backups.subList(0, 1)))
+                .as("the proposal from one journal")
+                .isEqualTo(seenEntry.end().position());
     }
 
     @Test

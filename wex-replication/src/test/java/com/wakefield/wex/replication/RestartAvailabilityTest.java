@@ -106,6 +106,23 @@ class RestartAvailabilityTest {
     }
 
     @Test
+    void shouldResumeAfterACleanStopDuringAPauseOfTheRemainingPeer() {
+        firstBackup.crash();
+        replicaSet.saveInputs(5);
+        primary.getProcess().pause();
+        replicaSet.getSimulation().schedule(Duration.ofMillis(400).toNanos(), primary.getProcess()::resume);
+        replicaSet.getSimulation().runFor(Duration.ofMillis(300));
+
+        stopCleanly(secondBackup);
+        secondBackup.start();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(secondBackup.isServing()).isTrue();
+        firstBackup.start();
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldNotResumeAfterACleanStopWithAnOldDisk() {
         firstBackup.crash();
         SimulatedDisk.Image image = secondBackup.getDisk().createImage();

@@ -146,7 +146,9 @@ final class PartitionMonitor {
                     finalPositionsByName.put(name, replica.getEndPosition());
                 } else if (role != ReplicaRole.RECOVERING && finalPositionsByName.containsKey(name)) {
                     // A replica that resumes may lag as a paused one does, but must have all that it had.
-                    savedPositionAtStart = Math.min(savedPositionAtStart, finalPositionsByName.get(name));
+                    if (replica.hasResumed()) {
+                        savedPositionAtStart = Math.min(savedPositionAtStart, finalPositionsByName.get(name));
+                    }
                     finalPositionsByName.remove(name);
                 }
                 checkRecovery();
