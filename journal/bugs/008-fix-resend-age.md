@@ -1,6 +1,6 @@
 # Bug 8: The wait of a FIX order is understated
 
-Status: fixed.
+Status: fixed, with a limit: the 5 ms still leave out up to two syncs at their recent fastest, so an order can wait one whole slow sync uncounted.
 
 **Found by.** A review of the documented limits against the brief.
 
