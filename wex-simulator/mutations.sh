@@ -194,7 +194,8 @@ define_mutation busy-for-a-possibly-effective-id SessionRoute \
   'isUnusedId(request, knownDuplicate) &&' ''
 define_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
-define_mutation resend-an-id-that-got-busy RetryQueue \
+test=gateway.GatewayRefusalTest#shouldNotResendARepeatOfAnIdWhoseRefusalWasNeverSaved \
+  define_mutation resend-an-id-that-got-busy RetryQueue \
   '&& repeats.refused' '&& false'
 define_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'

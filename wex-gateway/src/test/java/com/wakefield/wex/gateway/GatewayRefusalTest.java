@@ -124,6 +124,26 @@ class GatewayRefusalTest {
     }
 
     @Test
+    void shouldNotResendARepeatOfAnIdWhoseRefusalWasNeverSaved() {
+        TestMember trader = exchange.connect(exchange.createOptions(2).withMaxOrderAgeMs(60_000));
+        exchange.waitUntil(trader.getSession()::isCaughtUp);
+        exchange.pausePartition(0);
+        trader.enter(1, ACME, Side.BUY, 100);
+        exchange.runForMs(3);
+        trader.enter(1, ACME, Side.BUY, 100);
+        exchange.waitUntil(() -> !trader.getReports().isEmpty());
+
+        trader.getProcess().pause();
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.resumePartition(0);
+        exchange.runForMs(1_000);
+        trader.getProcess().resume();
+        exchange.waitForAnswers(trader);
+
+        assertThat(trader.getReportTypes()).containsExactly(BUSY, UNAVAILABLE);
+    }
+
+    @Test
     @ExpectedFailure(bug = 62, message = "the answer on the older connection")
     void shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted() {
         exchange.cutLinks(exchange.getGateway(0), exchange.getReplicas(0));
