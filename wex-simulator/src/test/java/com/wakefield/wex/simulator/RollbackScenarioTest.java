@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +21,25 @@ class RollbackScenarioTest {
     @ParameterizedTest
     @EnumSource(names = {"GATEWAY", "PUBLISHER"})
     void shouldHaltWhenAConsumerReturnsThatHasSeenLostEntries(NodeKind consumerKind) {
+        assertHaltAfterRollback(consumerKind, false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 272, message = "the last entry of the checkpoint is not in the journal")
+    void shouldHaltWhenARestartedPublishersCheckpointHasLostEntries() {
+        assertHaltAfterRollback(NodeKind.PUBLISHER, true);
+    }
+
+    private static void appendEmptyEntries(List<ClusterNode> replicas) {
+        replicas.forEach(replica -> replica.runOnNode(node -> {
+            if (node.getRole() == Node.Role.PRIMARY) {
+                IntStream.range(0, 1_000)
+                        .forEach(index -> ((ReplicaNode) node).getReplica().sealEntry());
+            }
+        }));
+    }
+
+    private static void assertHaltAfterRollback(NodeKind consumerKind, boolean restartsConsumer) {
         Simulation simulation = new Simulation(1);
         try (SimulatedExchange exchange = new SimulatedExchange(simulation, ScriptedScenario.createParameters(true))) {
             exchange.waitUntilRecovered();
@@ -33,6 +54,11 @@ class RollbackScenarioTest {
             replicas.forEach(ClusterNode::start);
             exchange.getMembers().forEach(Member::start);
             simulation.runFor(Duration.ofSeconds(10));
+            if (restartsConsumer) {
+                // These exceed the interval between checkpoints.
+                appendEmptyEntries(replicas);
+                simulation.runFor(Duration.ofSeconds(1));
+            }
             ClusterNode consumer = cluster.getNodes(consumerKind).get(0);
             consumer.getProcess().pause();
             exchange.getProcesses().stream()
@@ -40,20 +66,25 @@ class RollbackScenarioTest {
                     .forEach(SupervisedProcess::crash);
             for (ClusterNode replica : replicas) {
                 replica.disableInvariantChecks();
+                if (restartsConsumer) {
+                    // An image omits the archive, which has the checkpoint's entry by now.
+                    replica.removeAllData();
+                }
                 replica.getDisk().restoreImage(images.get(replicas.indexOf(replica)));
                 replica.start();
             }
             simulation.runFor(Duration.ofSeconds(2));
-            replicas.forEach(replica -> replica.runOnNode(node -> {
-                if (node.getRole() == Node.Role.PRIMARY) {
-                    IntStream.range(0, 1_000)
-                            .forEach(index -> ((ReplicaNode) node).getReplica().sealEntry());
-                }
-            }));
+            appendEmptyEntries(replicas);
             simulation.runFor(Duration.ofSeconds(1));
             assertThat(replicas).allMatch(ClusterNode::isReady);
 
-            consumer.getProcess().resume();
+            if (restartsConsumer) {
+                assertThat(consumer.getDisk().listFiles()).anyMatch(name -> name.startsWith("checkpoint"));
+                consumer.crash();
+                consumer.start();
+            } else {
+                consumer.getProcess().resume();
+            }
 
             assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
                     .hasStackTraceContaining("the primary of epoch 2 lacks the saved entry of epoch 2");
