@@ -41,11 +41,20 @@ class InterruptedCommandsIT extends SystemTestBase {
         runAdmin("halt ACME");
         runAdmin("close");
         endDayInJournal();
-        startAdmin("list-symbol NEWCO 5 --timeout 3").expectFailure("wex: ");
-        WexProcess.waitUntil("the publication of the rename", () -> {
-            startAdmin("rename-symbol ACME BOLT --timeout 3").expectFailure("wex: ");
-            return loadClusterConfig().listSymbols().contains("BOLT");
-        });
+        // As by a listing and a rename that began before the end of the day.
+        try (AdminClient client = createClient()) {
+            List<Listing> listings = client.getConfig().listings();
+            client.publishConfig(draft -> {
+                        SymbolsFile.write(
+                                draft.path().resolve(SymbolsFile.NAME),
+                                List.of(
+                                        listings.get(0).withSymbol("BOLT"),
+                                        listings.get(1),
+                                        listings.get(1).withSymbol("NEWCO")));
+                        RenamedSymbolsFile.write(draft.path(), List.of(new Rename("ACME", "BOLT", true)));
+                    })
+                    .requireComplete();
+        }
 
         String nextDay = "next-day " + firstDay.plusDays(1) + " --partitions 2" + allocatePorts();
         runAdmin(nextDay);
@@ -54,6 +63,25 @@ class InterruptedCommandsIT extends SystemTestBase {
 
         runAdmin("open");
         startWex("order enter --dir D buy 1 BOLT 10").expectFailure("halted");
+    }
+
+    @Test
+    void shouldRefuseChangesWithoutPublishingThemOnceTheDayHasEnded() {
+        startCluster(1);
+        runAdmin("close");
+        endDayInJournal();
+        long revision = loadClusterConfig().revision();
+
+        for (String command : List.of(
+                "set-reference-price ACME 4",
+                "rename-symbol ACME BOLT",
+                "delist-symbol ZETA",
+                "add-member added",
+                "remove-member member-3")) {
+            startAdmin(command + " --timeout 20").expectFailure("nothing has changed", "has ended");
+        }
+
+        assertThat(loadClusterConfig().revision()).isEqualTo(revision);
     }
 
     @Test

@@ -123,6 +123,17 @@ public abstract class AdminSubcommand implements Callable<Integer> {
     /** Publishes the configuration as changed by {@code editor}, then journals it with {@code commands}. */
     protected final void changeConfig(
             AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
+        if (MatcherStatuses.readAvailable(client).hasDayEnded()) {
+            throw new IllegalStateException("nothing has changed, because trading day "
+                    + client.getConfig().tradingDay()
+                    + " has ended; repeat the command once 'wex admin next-day' has finished");
+        }
+        changeConfigUnconditionally(client, editor, commands);
+    }
+
+    /** Like {@link #changeConfig}, but publishes the change even if an ended journal then refuses its audit record. */
+    protected final void changeConfigUnconditionally(
+            AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
         finishChange(client, client.publishConfig(editor), List.of(commands));
     }
 

@@ -104,7 +104,7 @@ final class MemberCommands {
 
         @Override
         protected void runCommand(AdminClient client) {
-            changeConfig(
+            changeConfigUnconditionally(
                     client,
                     draft -> editDisabledMembers(draft, member, Set::add),
                     new MarketCommand(Action.BLOCK, member));
@@ -166,7 +166,7 @@ final class MemberCommands {
 
         @Override
         protected void runCommand(AdminClient client) {
-            changeConfig(client, draft -> editAccounts(draft, this::rotatePassword));
+            changeConfigUnconditionally(client, draft -> editAccounts(draft, this::rotatePassword));
             printProgress(
                     "the new password is in " + client.getDirectory().path().resolve(CredentialsFile.NAME));
         }

@@ -29,7 +29,7 @@ final class OperatorCommands {
         @Override
         protected void runCommand(AdminClient client) {
             Credentials added = new Credentials(Names.requireValid(name), Secrets.generateSecret());
-            changeConfig(
+            changeConfigUnconditionally(
                     client,
                     draft -> editOperators(
                             draft,
@@ -48,7 +48,7 @@ final class OperatorCommands {
             if (name.equals(client.getOperatorName())) {
                 throw new IllegalArgumentException("only another operator can remove " + name);
             }
-            changeConfig(
+            changeConfigUnconditionally(
                     client,
                     draft -> editOperators(draft, operators -> {
                         if (operators.remove(name) == null) {
