@@ -26,8 +26,42 @@ had. A paused generator is the checker's fault. Relays that all get no CPU for h
 of unread updates and ten deep books of about 150 bytes or more. That is the documented need for free cores, and is unchanged.
 
 **Attempts.** Only the first cause is fixed. Each subscriber thread records its own pauses, and the check postpones a deadline by exactly their length.
-It prints their total under `Not checked:`.
+It prints their total under `Not checked:`. No fix was attempted for the relays. The unread updates are already near the minimum window of 1 kB.
 
-**Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyThePauseOfTheRecorder`. None for the relays.
+**Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyThePauseOfTheRecorder`. For the relays,
+`SlowReaderCatchUpTest.shouldCatchUpWithinTheLimitIfAllRelaysPauseFor600Ms` is an expected failure. Over 64 timings of one simulated pause, the longest
+catch-up was 536 ms without it, and 684, 980 and 1,264 ms with one of 250, 500 and 600 ms. So the test pauses for 600 ms.
 
 **Cost.** History format 4.
+
+## A second occurrence
+
+`benchmarks/surge 1500000 20` on a contended 32-core virtual machine; two quieter pairs of runs were clean:
+
+| Commit | `BUSY` | Staleness p99 | Catch-up, ms | `FEED_CATCH_UP` violations |
+|---|---|---|---|---|
+| fbfc45e | 57% | 0.7 s | 655 | 0 |
+| 1d0b409f | 33% | 5.9 s (p50: 126 ms) | 1,110 | 25 |
+
+The printed violations were of subscribers 2250 to 2252, the first of the **stalling** group (0 to 1499 are healthy, 1500 to 2249 slow). Staleness
+covers only the healthy group, and each group has its own thread. So the two figures come from different subscribers and threads.
+
+These are single 20-second surges of 20,000 messages/s with 500 subscribers, one partition, two publishers and two relays. Both versions ran at once on four CPUs.
+Each cell has fbfc45e first, then c91eaeda:
+
+| Paused | Staleness p99, ms | Staleness p99.9, ms | Stalling group's catch-up, ms | Late books |
+|---|---|---|---|---|
+| Two random replicas, publishers or relays at a time, up to 900 ms | 920, 1,250 | 1,282, 1,481 | 869, 996 | 2, 2 (slow readers) |
+| Two replicas, 600 ms of each second | 718, 719 | 737, 739 | 663, 650 | 0, 0 |
+| The generator, once for 5.9 s | 5,935, 5,951 | 6,021, 6,001 | 5,956, 5,979 | 6, 0 |
+| Both publishers, once for 5.9 s | 1,533, 5,427 | 5,829, 5,497 | 4,723, 4,793 | 260, 260 |
+| Both relays, once for 5.9 s | 5,976, 6,005 | 6,025, 6,103 | 4,981, 5,010 | 240, 250 |
+
+- **No regression was found**, in these runs or in a review of the changes to the journal follower, the relay links, the round scheduler and the client's failover.
+  The publishers' row differs at p99 but not at p99.9. One gap gives about one sample per subscription, which is close to 1% of the samples.
+- **5e8624c7 does not explain it.** It withholds confirmations, not entries, and stale books are not sampled. The second row triggers it: stale notices
+  rise from 0 to 29,240, at the same staleness.
+- **The likeliest cause of the 5.9 s is a pause or backlog of the healthy group's thread in the generator.** This is an inference, and was not reproduced.
+  Staleness includes such pauses, and a delay that long in the cluster also raised the stalling group's catch-up far above 1,110 ms. That thread has the
+  most subscribers, and blocks when its history is 16 MiB ahead of the disk. A run's total of pauses under `Not checked:` would show a pause.
+- **The 25 late books are not diagnosed.** They fit a delay of about a second in a relay or publisher while those subscribers resumed.
