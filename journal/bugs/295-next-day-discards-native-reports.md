@@ -11,7 +11,7 @@ drops at the member's next heartbeat.
 
 **Fix.** The same wait. The native protocol has no acknowledgement, so a login is complete once its last report is in the socket.
 `LingeringClose` keeps that socket beyond the day until the member closes it. A gateway also remembers how far each account's last login got,
-so that the warning names members that are not connected.
+so that the warning names members that are not connected. [Bug 313](313-gateway-exit-after-next-day.md) later made the wait include the socket's send queue.
 
 **Test.** `NextDayDeliveryIT.shouldDeliverAllFillsToASlowNativeReader` and `LingeringCloseTest`.
 

@@ -13,6 +13,16 @@ public final class DeliveryOperations {
     public static final Operation<StreamEnds, Backlogs> POLL_BACKLOGS =
             new Operation<>("poll-backlogs", StreamEnds.class, Backlogs.class);
 
+    /** A publisher answers with the readers of the day's ITCH session. */
+    public static final Operation<Empty, ItchReaders> POLL_ITCH_READERS =
+            new Operation<>("poll-itch-readers", Empty.class, ItchReaders.class);
+
+    /** {@code complete} is true once the reader has received End of Session and has closed the connection. */
+    public record ItchReaderState(String username, boolean connected, boolean complete) {}
+
+    /** Each open connection, and each account's last one that has closed. */
+    public record ItchReaders(List<ItchReaderState> readers) {}
+
     /** Names trading sessions. */
     public record Sessions(List<Integer> sessions) {}
 

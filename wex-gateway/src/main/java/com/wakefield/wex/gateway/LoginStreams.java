@@ -1,8 +1,6 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReplayStart;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.transport.EventLoop;
@@ -110,8 +108,7 @@ final class LoginStreams {
             sent.addBufferedReports(stream.getHeldCount());
         }
         if (member.getConnection().isWriteBlocked()) {
-            sent.addBufferedReports(
-                    1 + member.getConnection().getPendingBytes() / (Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH));
+            sent.addBufferedBytes(member.getConnection().getPendingBytes());
         }
         return sent;
     }

@@ -2,6 +2,8 @@ package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.admin.DeliveryOperations.Backlog;
+import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
@@ -25,6 +27,7 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +56,9 @@ final class MemberConnection implements ConnectionHandler {
     private boolean isLoginClosed;
     private boolean forwardsQueries;
     private boolean hasSentQuery;
+
+    /** An offset in the TCP stream that follows the day's last report, or -1. Later heartbeats are no backlog. */
+    private long reportsEndOffset = -1;
 
     /** A FIX gateway's link is inside the exchange, so any time after this counts as waiting. */
     private long expectedArrivalNs = Long.MAX_VALUE;
@@ -132,8 +138,25 @@ final class MemberConnection implements ConnectionHandler {
         return connection.getPendingBytes() + (login == null ? 0 : login.getHeldBytes());
     }
 
+    /** Includes the reports in the socket's send queue, which are lost if this process exits. */
+    Optional<Backlog> findBacklog(Map<Integer, List<StreamEnd>> endsBySession) {
+        return findSentReports().map(sent -> {
+            connection.flush();
+            if (sent.computeBacklog(endsBySession, true).count() > 0) {
+                reportsEndOffset = -1;
+            } else if (reportsEndOffset < 0) {
+                reportsEndOffset = connection.getOutputEndOffset();
+            }
+            long endOffset = reportsEndOffset < 0
+                    ? connection.getOutputEndOffset() - connection.getPendingBytes()
+                    : reportsEndOffset;
+            sent.addBufferedBytes(endOffset - connection.readAcknowledgedOffset());
+            return sent.computeBacklog(endsBySession, true);
+        });
+    }
+
     /** Returns nothing unless a native login is in progress. A FIX shard accounts for its own sessions. */
-    Optional<SentReports> findSentReports() {
+    private Optional<SentReports> findSentReports() {
         return login == null || isLoginClosed || account.protocol().isFix()
                 ? Optional.empty()
                 : Optional.of(login.copySentReports());

@@ -88,7 +88,7 @@ final class MemberConnections {
         List<Backlog> backlogs = new ArrayList<>();
         closedLoginsBySession.values().forEach(sent -> backlogs.add(sent.computeBacklog(endsBySession, false)));
         for (MemberConnection connection : connections) {
-            connection.findSentReports().ifPresent(sent -> backlogs.add(sent.computeBacklog(endsBySession, true)));
+            connection.findBacklog(endsBySession).ifPresent(backlogs::add);
         }
         return backlogs;
     }

@@ -2,6 +2,8 @@ package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,13 @@ final class SentReports {
     /** Counts reports that have left their streams, but not the gateway. */
     void addBufferedReports(long count) {
         bufferedCount += count;
+    }
+
+    /** Counts the estimated number of reports in {@code length} bytes of output, if {@code length} is positive. */
+    void addBufferedBytes(long length) {
+        if (length > 0) {
+            bufferedCount += 1 + length / (Frame.HEADER_LENGTH + ReportDecoder.BLOCK_LENGTH);
+        }
     }
 
     Backlog computeBacklog(Map<Integer, List<StreamEnd>> endsBySession, boolean connected) {

@@ -37,4 +37,6 @@ interface CLibrary extends Library {
     int listen(int descriptor, int backlog);
 
     int shutdown(int descriptor, int direction);
+
+    int ioctl(int descriptor, long request, int[] result);
 }

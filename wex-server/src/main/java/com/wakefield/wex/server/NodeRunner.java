@@ -114,6 +114,7 @@ final class NodeRunner {
                 ? PortWatchdog.tryStart(loop, nodeConfig.getEndpoint(Service.FIX))
                 : Optional.empty();
         watchdog.ifPresent(platform::setListenerObserver);
+        platform.setSendQueueReader(LinuxSendQueueReader.loadReader());
         // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
         if (cpuPlan.spinNs() > 0) {
             CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> warmUp(monitor, matcherExecutor));

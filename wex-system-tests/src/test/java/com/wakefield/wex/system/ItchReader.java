@@ -75,6 +75,16 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         }
     }
 
+    /** Sends a heartbeat if one is due, without reading. Returns false if the connection has ended. */
+    boolean trySendHeartbeat() {
+        try {
+            client.keepAlive();
+            return true;
+        } catch (IOException connectionReset) {
+            return false;
+        }
+    }
+
     long getNextSequence() {
         return nextSequence;
     }

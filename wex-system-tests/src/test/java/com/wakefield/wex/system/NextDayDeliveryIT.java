@@ -11,6 +11,7 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Prices;
@@ -33,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NextDayDeliveryIT extends SystemTestBase {
     /** Their reports exceed the buffers of a gateway and of both kernels. */
     private static final int LARGE_FILL_COUNT = 100_000;
+
+    /** Their reports or ITCH messages exceed a reader's receive buffer, but fit in a node's send buffer. */
+    private static final int SEND_BUFFER_FILL_COUNT = 10_000;
 
     @Test
     void shouldDeliverAllFillsToALaggingFixDropCopy() throws IOException {
@@ -89,6 +93,63 @@ class NextDayDeliveryIT extends SystemTestBase {
             assertThat(counter.fillCount).isEqualTo(expectedCount);
             nextDay.expectSuccess();
         }
+    }
+
+    @Test
+    void shouldDeliverAllFillsIfTheGatewayExitsAfterNextDay() {
+        createCluster("--sessions 2");
+        int expectedCount = createFills(SEND_BUFFER_FILL_COUNT);
+        List<JsonNode> gateways = waitForNodes(1, hasField("kind", "gateway"));
+        runWex("admin close --dir D");
+        FillCounter counter = new FillCounter(MICROSECONDS.toNanos(1_500));
+
+        try (EventLoop loop = new EventLoop(new SystemPlatform());
+                TradingSession session = new TradingSession(loop, createOptions("native-1"), counter)) {
+            loop.runUntil(session::isLoggedIn, 0);
+            WexProcess nextDay = startNextDay("");
+            loop.runUntil(() -> !nextDay.getHandle().isAlive(), 0);
+            assertThat(nextDay.expectSuccess().readErrors()).doesNotContain("discards");
+            killNodes(gateways);
+            loop.runUntil(() -> !session.isLoggedIn() || counter.fillCount == expectedCount, 0);
+
+            assertThat(counter.fillCount).isEqualTo(expectedCount);
+        }
+    }
+
+    @Test
+    void shouldAwaitALaggingItchReaderOfARemovedPartition() throws IOException {
+        createCluster("--partitions 2 --publishers 1 --sessions 2");
+        ClusterConfig config = loadClusterConfig();
+        Endpoint endpoint = config.getNodes(NodeKind.PUBLISHER).stream()
+                .filter(node -> node.partition() == 1)
+                .findAny()
+                .orElseThrow()
+                .getEndpoint(Service.ITCH);
+        Listing listing = config.listings().stream()
+                .filter(candidate -> candidate.partition() == 1)
+                .findAny()
+                .orElseThrow();
+        int fillCount = createFills(SEND_BUFFER_FILL_COUNT, Symbols.encode(listing.symbol()), listing.referencePrice());
+        runWex("admin close --dir D");
+
+        try (ItchReader reader =
+                new ItchReader(config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
+            reader.logIn(endpoint);
+            // The timeout exceeds the 2 s for which a connection outlasts End of Session.
+            WexProcess firstAttempt = startNextDay("--partitions 1 --delivery-timeout 4");
+            WexProcess.waitUntil("the exit of next-day", () -> {
+                boolean hasExited = !firstAttempt.getHandle().isAlive();
+                return hasExited || !reader.trySendHeartbeat();
+            });
+            firstAttempt.expectFailure("repeat the command", "itch-1 in the ITCH session of partition 1");
+
+            WexProcess.waitUntil("End of Session", () -> {
+                reader.receiveMessages(endpoint);
+                return reader.hasSessionEnded();
+            });
+            assertThat(reader.getMatchNumbers()).hasSize(fillCount / 2);
+        }
+        assertThat(startNextDay("--partitions 1").expectSuccess().readErrors()).doesNotContain("discards");
     }
 
     @Test
@@ -153,8 +214,12 @@ class NextDayDeliveryIT extends SystemTestBase {
                 () -> !nextDay.getHandle().isAlive() || nextDay.readErrors().contains("readers, such as"));
     }
 
-    /** Makes native-1 trade with itself, and returns the number of its fills. */
     private int createFills(int minFillCount) {
+        return createFills(minFillCount, Symbols.encode("ACME"), Prices.parse("10"));
+    }
+
+    /** Makes native-1 trade with itself, and returns the number of its fills. */
+    private int createFills(int minFillCount, long symbol, int price) {
         FillCounter counter = new FillCounter(0);
         try (EventLoop loop = new EventLoop(new SystemPlatform());
                 TradingSession session = new TradingSession(loop, createOptions("native-1"), counter)) {
@@ -163,16 +228,16 @@ class NextDayDeliveryIT extends SystemTestBase {
                 for (int index = 0; index < 100; index++) {
                     session.enter(
                             session.getHighestOrderId() + 1,
-                            Symbols.encode("ACME"),
+                            symbol,
                             index % 2 == 0 ? Side.BUY : Side.SELL,
                             1,
-                            Prices.parse("10"),
+                            price,
                             TimeInForce.DAY);
                 }
                 loop.runUntil(() -> session.getUnansweredCount() == 0, 0);
             }
             // Its answer follows the last fill.
-            session.massCancel(Symbols.encode("ACME"));
+            session.massCancel(symbol);
             loop.runUntil(() -> session.getUnansweredCount() == 0, 0);
         }
         return counter.fillCount;

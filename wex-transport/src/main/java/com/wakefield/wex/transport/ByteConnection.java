@@ -23,6 +23,9 @@ public final class ByteConnection {
         /** Consumes a prefix of {@code input}. The rest is passed again, followed by newer bytes. */
         void onInput(ByteBuffer input);
 
+        /** Called before the socket closes, if a read finds that the peer has closed or reset the connection. */
+        default void onEndOfInput() {}
+
         /** Called exactly once, whichever end closed. */
         void onClose();
     }
@@ -68,6 +71,11 @@ public final class ByteConnection {
 
     public int getPendingBytes() {
         return output.getPendingBytes();
+    }
+
+    /** Returns whether the peer's host has acknowledged all output. The connection must be open. */
+    public boolean isOutputAcknowledged() {
+        return output.getPendingBytes() == 0 && socket.readUnacknowledgedBytes() == 0;
     }
 
     public boolean isClosed() {
@@ -128,6 +136,7 @@ public final class ByteConnection {
             try {
                 input.limit(input.position() + Math.min(input.remaining(), maxReadLength));
                 if (socket.read(input) < 0) {
+                    handler.onEndOfInput();
                     close();
                 } else {
                     readFull = !input.hasRemaining();
@@ -135,6 +144,7 @@ public final class ByteConnection {
                     input.compact();
                 }
             } catch (IOException e) {
+                handler.onEndOfInput();
                 close();
             }
         }

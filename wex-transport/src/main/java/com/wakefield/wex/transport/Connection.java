@@ -68,6 +68,7 @@ public final class Connection {
     private @Nullable FrameCompressor compressor;
     private boolean hasReadQuota;
     private int bytesSinceLastWrite;
+    private long writtenBytes;
 
     Connection(EventLoop loop, Socket socket, ConnectionOptions options, ConnectionHandler handshake) {
         this.loop = loop;
@@ -140,6 +141,18 @@ public final class Connection {
     /** Returns the number of bytes appended and not yet accepted by the socket. */
     public int getPendingBytes() {
         return output.getPendingBytes();
+    }
+
+    /**
+     * Returns the offset in the TCP stream at which the output ends. Call {@link #flush} first, which compresses it.
+     */
+    public long getOutputEndOffset() {
+        return writtenBytes + output.getPendingBytes();
+    }
+
+    /** Returns the offset in the TCP stream up to which the peer's host has acknowledged the output. */
+    public long readAcknowledgedOffset() {
+        return writtenBytes - socket.readUnacknowledgedBytes();
     }
 
     /** See {@link OutputBuffer#trimCapacity}. */
@@ -348,7 +361,9 @@ public final class Connection {
 
     private void writeToSocket(OutputBuffer source) {
         try {
+            int pendingBytes = source.getPendingBytes();
             source.writeTo(socket);
+            writtenBytes += pendingBytes - source.getPendingBytes();
         } catch (IOException e) {
             // The read side reports the failure, after any Disconnect message that explains it.
             source.clear();

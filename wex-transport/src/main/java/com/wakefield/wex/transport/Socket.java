@@ -34,6 +34,11 @@ public interface Socket {
     /** Lets the peer read what has been written, even if the whole network closes before this socket does. */
     default void enableLingering() {}
 
+    /** Returns the number of written bytes that the peer's host has not acknowledged, or 0 if that is unknown. */
+    default int readUnacknowledgedBytes() {
+        return 0;
+    }
+
     /** Returns false only if no input is waiting to be read. */
     default boolean mayHaveInput() {
         return true;

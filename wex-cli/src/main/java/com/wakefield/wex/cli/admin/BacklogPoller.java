@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.toSet;
 import com.wakefield.wex.admin.DeliveryOperations;
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
+import com.wakefield.wex.admin.DeliveryOperations.ItchReaderState;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnds;
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Asks the nodes which readers lack output of a day that has ended in every journal. */
@@ -38,6 +41,7 @@ final class BacklogPoller {
     private final AdminClient client;
     private final ClusterConfig config;
     private final StreamEnds streamEnds;
+    private final List<NodeConfig> removedPublishers;
 
     enum State {
         COMPLETE,
@@ -49,9 +53,12 @@ final class BacklogPoller {
     /** {@code reader} is an account or a set of nodes. {@code problem} applies unless it is complete. */
     record Delivery(String reader, State state, String problem) {}
 
-    BacklogPoller(AdminClient client) {
+    BacklogPoller(AdminClient client, int nextPartitionCount) {
         this.client = client;
         this.config = client.getConfig();
+        this.removedPublishers = config.getNodes(NodeKind.PUBLISHER).stream()
+                .filter(node -> node.partition() >= nextPartitionCount)
+                .toList();
         List<Integer> sessions = new ArrayList<>(config.removedSessions().keySet());
         config.accounts().stream()
                 .filter(account -> account.protocol().isTrading())
@@ -85,7 +92,34 @@ final class BacklogPoller {
                 .collect(groupingBy(NodeConfig::partition))
                 .values()
                 .forEach(publishers -> deliveries.add(describeItchSession(publishers, replies)));
+        deliveries.addAll(pollRemovedItchReaders());
         return Optional.of(deliveries);
+    }
+
+    /** No publisher serves the session of a removed partition on the next day. */
+    private List<Delivery> pollRemovedItchReaders() {
+        Map<String, List<ItchReaderState>> statesByReader = new TreeMap<>();
+        client.callNodes(removedPublishers, DeliveryOperations.POLL_ITCH_READERS, new Empty())
+                .replies()
+                .forEach((node, reply) -> {
+                    for (ItchReaderState state : reply.readers()) {
+                        String reader = state.username() + " in the ITCH session of partition " + node.partition();
+                        statesByReader
+                                .computeIfAbsent(reader, unused -> new ArrayList<>())
+                                .add(state);
+                    }
+                });
+        return statesByReader.entrySet().stream()
+                .map(entry -> describeItchReader(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static Delivery describeItchReader(String reader, List<ItchReaderState> states) {
+        if (states.stream().anyMatch(ItchReaderState::connected)) {
+            return new Delivery(reader, State.LAGGING, "unconfirmed End of Session, connected");
+        }
+        State state = states.stream().anyMatch(ItchReaderState::complete) ? State.COMPLETE : State.ABSENT;
+        return new Delivery(reader, state, "unconfirmed End of Session, not connected");
     }
 
     private List<Delivery> describeAccounts(Map<NodeConfig, Backlogs> replies) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata.itch;
 
+import com.wakefield.wex.admin.DeliveryOperations.ItchReaders;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -118,6 +119,10 @@ public final class ItchFeed implements AutoCloseable {
     /** Returns whether the whole session is stored, so that this publisher can serve it on later days. */
     public boolean isEndRecorded() {
         return isEndRecorded;
+    }
+
+    public ItchReaders listReaders() {
+        return itchServer.listReaders();
     }
 
     /** Replaces the ITCH accounts, and disconnects the readers whose account is not among them. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.DeliveryOperations.ItchReaderState;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.transport.ByteConnection;
@@ -55,6 +56,8 @@ final class SoupConnection implements ByteConnection.Handler {
     private boolean isBehind;
     private boolean sentSinceCheck;
     private boolean sentEndOfSession;
+    private boolean isEndAcknowledged;
+    private boolean hasReaderClosedAfterEnd;
 
     SoupConnection(EventLoop loop, Socket socket, SoupServer server) {
 
@@ -84,6 +87,7 @@ final class SoupConnection implements ByteConnection.Handler {
                 appendBatch(cursor);
             }
             connection.flush();
+            checkEndAcknowledged();
         } catch (PacketCursor.UnavailableException e) {
             disconnect(String.valueOf(e.getMessage()));
         }
@@ -96,6 +100,11 @@ final class SoupConnection implements ByteConnection.Handler {
 
     String getSessionName() {
         return sessionName;
+    }
+
+    ItchReaderState getReaderState() {
+        return new ItchReaderState(
+                getAccount().credentials().username(), !connection.isClosed(), hasReaderClosedAfterEnd);
     }
 
     void disconnect(String cause) {
@@ -120,6 +129,12 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     @Override
+    public void onEndOfInput() {
+        checkEndAcknowledged();
+        hasReaderClosedAfterEnd = isEndAcknowledged;
+    }
+
+    @Override
     public void onClose() {
         checkTimer.cancel();
         sequenceTimer.cancel();
@@ -133,13 +148,18 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     private void onPacket(ByteBuffer packet) {
-        if (cursor != null && !sentEndOfSession) {
+        checkEndAcknowledged();
+        // A reset would fail the reader's next heartbeat, and the next day may not serve the current session.
+        if (cursor != null && (!isEndAcknowledged || server.isInCurrentSession(this))) {
             setDeadline(IDLE_TIMEOUT_NS);
         }
         int type = Byte.toUnsignedInt(packet.get());
         switch (type) {
             case SoupPackets.LOGIN_REQUEST -> onLogin(packet);
-            case SoupPackets.LOGOUT_REQUEST -> connection.close();
+            case SoupPackets.LOGOUT_REQUEST -> {
+                onEndOfInput();
+                connection.close();
+            }
             case SoupPackets.CLIENT_HEARTBEAT, SoupPackets.DEBUG -> {}
             default -> disconnect("unexpected packet type " + type);
         }
@@ -190,6 +210,12 @@ final class SoupConnection implements ByteConnection.Handler {
         if (source.isAtEndOfSession()) {
             appendPacket(SoupPackets.END_OF_SESSION, "");
             sentEndOfSession = true;
+        }
+    }
+
+    private void checkEndAcknowledged() {
+        if (sentEndOfSession && !isEndAcknowledged && !connection.isClosed() && connection.isOutputAcknowledged()) {
+            isEndAcknowledged = true;
             setDeadline(END_OF_SESSION_TIMEOUT_NS);
         }
     }
@@ -221,6 +247,7 @@ final class SoupConnection implements ByteConnection.Handler {
 
     private void checkTimeouts() {
         remainingTimeoutNs -= CHECK_INTERVAL_NS;
+        checkEndAcknowledged();
         if (remainingTimeoutNs >= 0) {
             if (cursor != null && !sentSinceCheck && !sentEndOfSession && connection.getPendingBytes() == 0) {
                 appendPacket(SoupPackets.SERVER_HEARTBEAT, "");

@@ -2,6 +2,8 @@ package com.wakefield.wex.marketdata.itch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.wakefield.wex.admin.DeliveryOperations.ItchReaderState;
+import com.wakefield.wex.admin.DeliveryOperations.ItchReaders;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
@@ -16,6 +18,7 @@ import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +39,7 @@ final class SoupServer implements Agent {
     private final Quota readerQuota;
     private final CursorFactory cursorFactory;
     private final Map<String, CursorFactory> endedSessionsByName = new HashMap<>();
+    private final Map<String, ItchReaderState> closedReadersByUsername = new HashMap<>();
     private final Network.Listener listener;
     /** In the order of their next turn. */
     private final ArrayDeque<SoupConnection> readers = new ArrayDeque<>();
@@ -146,7 +150,20 @@ final class SoupServer implements Agent {
 
     void removeConnection(SoupConnection connection) {
         unauthenticated.remove(connection);
-        readers.remove(connection);
+        if (readers.remove(connection) && isInCurrentSession(connection)) {
+            ItchReaderState state = connection.getReaderState();
+            closedReadersByUsername.put(state.username(), state);
+        }
+    }
+
+    ItchReaders listReaders() {
+        List<ItchReaderState> states = new ArrayList<>(closedReadersByUsername.values());
+        readers.stream().filter(this::isInCurrentSession).forEach(reader -> states.add(reader.getReaderState()));
+        return new ItchReaders(states);
+    }
+
+    boolean isInCurrentSession(SoupConnection reader) {
+        return !endedSessionsByName.containsKey(reader.getSessionName());
     }
 
     void startDrain(ClientDrain drain) {
@@ -157,7 +174,7 @@ final class SoupServer implements Agent {
     /** Disconnects the readers of this day's session. */
     void disconnectAll(String cause) {
         List.copyOf(readers).stream()
-                .filter(reader -> !endedSessionsByName.containsKey(reader.getSessionName()))
+                .filter(this::isInCurrentSession)
                 .forEach(connection -> connection.disconnect(cause));
     }
 

@@ -37,6 +37,7 @@ final class NioListener implements Network.Listener {
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
     private final ListenerObserver observer;
+    private final SendQueueReader sendQueueReader;
     private final DescriptorBudget.Share descriptors = DescriptorBudget.PROCESS.createShare();
 
     NioListener(
@@ -45,12 +46,14 @@ final class NioListener implements Network.Listener {
             Endpoint requestedEndpoint,
             InetAddress address,
             ListenerObserver observer,
+            SendQueueReader sendQueueReader,
             Consumer<Socket> acceptor)
             throws IOException {
         this.selector = selector;
         this.pacedTasks = pacedTasks;
         this.acceptor = acceptor;
         this.observer = observer;
+        this.sendQueueReader = sendQueueReader;
         this.channel = ServerSocketChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_REUSEADDR, true)
@@ -104,7 +107,7 @@ final class NioListener implements Network.Listener {
             return;
         }
         NioSocket socket = new NioSocket();
-        socket.initializeAccepted(pacedTasks, descriptors);
+        socket.initializeAccepted(pacedTasks, descriptors, sendQueueReader);
         socket.register(selector, accepted);
         socket.runIsolated(() -> acceptor.accept(socket));
     }

@@ -38,6 +38,7 @@ final class NioNetwork implements Network {
     private final DescriptorBudget.Share outgoingDescriptors = DescriptorBudget.PROCESS.createShare();
 
     private ListenerObserver listenerObserver = ListenerObserver.NONE;
+    private SendQueueReader sendQueueReader = SendQueueReader.PORTABLE;
 
     NioNetwork(HostResolver resolver) {
         this.resolver = resolver;
@@ -52,7 +53,8 @@ final class NioNetwork implements Network {
     public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
         try {
             InetAddress address = resolver.resolveHost(endpoint.host()).join();
-            NioListener listener = new NioListener(selector, pacedTasks, endpoint, address, listenerObserver, acceptor);
+            NioListener listener = new NioListener(
+                    selector, pacedTasks, endpoint, address, listenerObserver, sendQueueReader, acceptor);
             listeners.add(listener);
             return listener;
         } catch (CompletionException e) {
@@ -111,6 +113,10 @@ final class NioNetwork implements Network {
     @Override
     public void wakeUp() {
         selector.wakeup();
+    }
+
+    void setSendQueueReader(SendQueueReader reader) {
+        sendQueueReader = reader;
     }
 
     void setListenerObserver(ListenerObserver observer) {

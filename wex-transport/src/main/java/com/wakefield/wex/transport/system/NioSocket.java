@@ -38,6 +38,7 @@ final class NioSocket implements Socket, Runnable {
     private @Nullable Queue<Runnable> pacedTasks;
     private int remainingPacedReadCount;
     private DescriptorBudget.@Nullable Share descriptors;
+    private SendQueueReader sendQueueReader = SendQueueReader.PORTABLE;
     private boolean isolated;
     private boolean readQueued;
     private boolean lingers;
@@ -81,7 +82,8 @@ final class NioSocket implements Socket, Runnable {
      * Makes the first reads and the close, which cost far more than other reads, wait in {@code queue}. The close
      * releases one descriptor of {@code share}.
      */
-    void initializeAccepted(Queue<Runnable> queue, DescriptorBudget.Share share) {
+    void initializeAccepted(Queue<Runnable> queue, DescriptorBudget.Share share, SendQueueReader reader) {
+        sendQueueReader = reader;
         descriptors = share;
         isolated = true;
         pacedTasks = queue;
@@ -164,6 +166,13 @@ final class NioSocket implements Socket, Runnable {
     @Override
     public int write(ByteBuffer source) throws IOException {
         return isConnecting() ? 0 : getChannel().write(source);
+    }
+
+    @Override
+    public int readUnacknowledgedBytes() {
+        return key != null && key.isValid()
+                ? sendQueueReader.readUnacknowledgedBytes((SocketChannel) key.channel())
+                : 0;
     }
 
     @Override

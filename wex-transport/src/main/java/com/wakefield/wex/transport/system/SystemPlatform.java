@@ -37,6 +37,11 @@ public final class SystemPlatform implements Platform {
         nioNetwork.setListenerObserver(observer);
     }
 
+    /** Sets the reader for the sockets of the listeners that open from now on. */
+    public void setSendQueueReader(SendQueueReader reader) {
+        nioNetwork.setSendQueueReader(reader);
+    }
+
     @Override
     public Clock getClock() {
         return clock;

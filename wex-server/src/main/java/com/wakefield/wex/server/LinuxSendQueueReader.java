@@ -1,0 +1,43 @@
+package com.wakefield.wex.server;
+
+import com.wakefield.wex.transport.system.SendQueueReader;
+import java.io.FileDescriptor;
+import java.nio.channels.SocketChannel;
+import org.agrona.UnsafeApi;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the length of a send queue through the C library. */
+final class LinuxSendQueueReader implements SendQueueReader {
+    private static final Logger LOG = LoggerFactory.getLogger(LinuxSendQueueReader.class);
+    private static final long SIOCOUTQ = 0x5411;
+
+    private final CLibrary library;
+    private final long channelDescriptorOffset;
+    private final long descriptorNumberOffset;
+
+    private LinuxSendQueueReader() throws ReflectiveOperationException {
+        library = CLibrary.loadLibrary();
+        channelDescriptorOffset = UnsafeApi.objectFieldOffset(
+                Class.forName("sun.nio.ch.SocketChannelImpl").getDeclaredField("fd"));
+        descriptorNumberOffset = UnsafeApi.objectFieldOffset(FileDescriptor.class.getDeclaredField("fd"));
+    }
+
+    static SendQueueReader loadReader() {
+        try {
+            return new LinuxSendQueueReader();
+        } catch (LinkageError | ReflectiveOperationException e) {
+            LOG.warn("cannot read the sockets' send queues, so next-day does not wait for them: {}", e.toString());
+            return PORTABLE;
+        }
+    }
+
+    @Override
+    public int readUnacknowledgedBytes(SocketChannel channel) {
+        Object descriptor = UnsafeApi.getReference(channel, channelDescriptorOffset);
+        int[] length = new int[1];
+        // This fails only for a closed or listening socket, and then leaves the length at 0.
+        library.ioctl(UnsafeApi.getInt(descriptor, descriptorNumberOffset), SIOCOUTQ, length);
+        return length[0];
+    }
+}
