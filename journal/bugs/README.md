@@ -5,13 +5,13 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | Bug | Status | Subject |
 |---|---|---|
 | [1](001-snapshot-identity-ignored.md) | fixed | A directory with only a snapshot is taken for first-release data |
-| [2](002-quickfix-frozen-endpoint.md) | open | QuickFIX/J never gets past a frozen first endpoint |
+| [2](002-quickfix-frozen-endpoint.md) | open for a frozen container; fixed for a frozen process or event loop | QuickFIX/J never gets past a frozen first endpoint |
 | [3](003-gateways-cut-off-together.md) | open | Gateways that are cut off together keep their members |
-| [4](004-restart-with-one-replica-down.md) | open | With one replica down, a restart of another stops the partition |
+| [4](004-restart-with-one-replica-down.md) | fixed for a clean stop; open after a crash | With one replica down, a restart of another stops the partition |
 | [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
 | [6](006-saturated-gateway.md) | open | A starved gateway changes links, and one session can collapse it |
 | [7](007-fix-orders-wait-for-all-partitions.md) | fixed | FIX orders in flight at a failover wait for every partition |
-| [8](008-fix-resend-age.md) | open | The wait of a FIX order is understated |
+| [8](008-fix-resend-age.md) | fixed, with a limit: the 5 ms still leave out up to two syncs at their recent fastest, so an order can wait one whole slow sync uncounted | The wait of a FIX order is understated |
 | [9](009-starved-primary-hides-wait.md) | fixed | On starved CPUs, queuedUs misses part of the wait |
 | [10](010-orders-in-a-stall.md) | open | Orders are accepted late when both backups stall |
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
@@ -89,7 +89,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [83](083-fix-reset-after-upgrade.md) | fixed | A reset after the upgrade from the first release loses fills |
 | [84](084-fix-flags-after-upgrade.md) | fixed | After the upgrade, a replace cannot repeat its order's flags |
 | [85](085-fix-mass-cancel-count.md) | fixed | A mass cancel reports too few orders after a gateway failure |
-| [86](086-fix-cancel-behind-refused-replace.md) | fixed | A cancel that names a refused replace finds no order |
+| [86](086-fix-cancel-behind-refused-replace.md) | open | A cancel that names a refused replace finds no order |
 | [87](087-fix-poss-resend-previous-day.md) | fixed | The previous day's orders take effect again with PossResend |
 | [88](088-fix-retry-of-old-order.md) | fixed | The retry of an old filled order is answered as rejected |
 | [89](089-fix-resend-request-behind-logon.md) | fixed | A ResendRequest directly behind a Logon is never answered |
@@ -125,7 +125,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [119](119-foreign-publisher-files.md) | fixed | A publisher accepts the files of a copy of the cluster |
 | [120](120-late-stream-skips-fills.md) | fixed | A stream that opens late skips fills |
 | [121](121-empty-positions-skip-day.md) | fixed | Stored positions lose that a day is unread |
-| [122](122-login-setting-misses-partition.md) | fixed | A login's grace period never reaches a partition that was down |
+| [122](122-login-setting-misses-partition.md) | open | A login's grace period never reaches a partition that was down |
 | [123](123-failover-journals-unpublished-session.md) | fixed | A failover journals an unpublished session |
 | [124](124-late-books-in-a-surge.md) | open | Three books were late in a surge without faults |
 | [125](125-fix-logon-wrong-clock.md) | fixed | A Logon with a wrong SendingTime is closed without a message |
@@ -185,7 +185,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [253](253-open-waits-for-down-partition.md) | fixed | `open` keeps healthy partitions closed while one is down |
 | [254](254-edit-renames-gateways.md) | fixed | `publish-config` stops renamed gateways |
 | [255](255-two-lost-hosts-not-replaceable.md) | fixed | Two lost hosts of three cannot be replaced |
-| [256](256-recovery-voids-intact-fills.md) | fixed | A recovery cannot keep intact entries that are not recorded as saved |
+| [256](256-recovery-voids-intact-fills.md) | partly fixed | A recovery cannot keep intact entries that are not recorded as saved |
 | [257](257-fix-drop-copy-gap-after-upgrade.md) | fixed | An upgrade keeps the gap of a drop copy that was added during the day |
 | [258](258-fix-busy-after-halted-shard.md) | fixed | After a halted shard's restart, the resend of an accepted order gets busy |
 | [259](259-clone-commands-original.md) | fixed | A command in an edited clone reaches the original cluster |
@@ -195,5 +195,51 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [263](263-earlier-days-volume-blocks-start.md) | fixed | A mounted archive with an earlier day's segments stops a start |
 | [264](264-unreadable-journals-taken-as-empty.md) | fixed | Three unreadable journals are taken as empty |
 | [265](265-cold-election-during-read-error.md) | fixed | A cold election discards entries that a read error hides |
-| [266](266-old-book-after-a-change-of-backup.md) | open | An old book is not marked stale after a publisher changes its backup |
-| [267](267-valid-checkpoint-discarded.md) | open | A publisher discards a valid checkpoint |
+| [266](266-old-book-after-a-change-of-backup.md) | fixed | An old book is not marked stale after a publisher changes its backup |
+| [267](267-valid-checkpoint-discarded.md) | fixed | A publisher discards a valid checkpoint |
+| [268](268-order-command-never-exits.md) | fixed | `wex order` does not exit while other orders fill |
+| [269](269-mass-cancel-retry-by-new-client.md) | fixed | A mass cancel that a restarted client retries cancels later orders |
+| [270](270-drop-copy-clock-step.md) | fixed | A drop copy's replay is out of order after a backward clock step |
+| [271](271-read-error-blocks-cold-election.md) | fixed | A repaired read error, or one bad sector, prevents a cold election |
+| [272](272-rollback-seen-by-fix-shard.md) | fixed for a FIX shard | A rolled-back partition trades on, although a FIX shard has its lost reports |
+| [273](273-halt-after-interrupted-rename.md) | fixed | A halt after an interrupted rename is lost |
+| [274](274-delisting-published-after-open.md) | fixed | An interrupted delisting is published after the open |
+| [275](275-used-client-port.md) | fixed | `publish-config` accepts a client port that is in use |
+| [276](276-overlapping-restarts-of-one-node.md) | fixed | Overlapping or interrupted restarts of one node fail |
+| [277](277-restart-waits-for-down-partition.md) | fixed | `restart` of a gateway waits for a partition that is down |
+| [278](278-unverified-order-reported-rejected.md) | fixed | After ReasonCode 107, an open order is reported as rejected |
+| [279](279-repeated-replace-stops-partition.md) | fixed | A repeated `replace` stops the partition at a later restart |
+| [280](280-sync-error-in-another-thread.md) | fixed | A replica counts entries whose sync error went to another thread |
+| [281](281-drop-copy-falls-behind.md) | fixed | A drop copy of several sessions never catches up over slow links |
+| [282](282-side-cancel-stalls-shard.md) | fixed | A large mass cancel with a Side stalls its shard |
+| [283](283-reports-follow-next-day.md) | fixed | `wex order reports --follow` goes silent after `next-day` |
+| [284](284-paused-publishers-miss-the-end.md) | fixed | Publishers that are paused during `next-day` leave the ITCH session without its end |
+| [285](285-drop-copy-clock-correction.md) | fixed | A drop copy's replay is out of order after a clock correction |
+| [286](286-side-cancel-waits-for-other-partition.md) | fixed | A mass cancel with a Side waits for another partition |
+| [287](287-poss-dup-after-halted-shard.md) | fixed | After a halted shard's restart, an order with PossDupFlag takes effect again |
+| [288](288-certificate-for-another-host.md) | fixed | `publish-config` accepts a certificate for another host |
+| [289](289-edited-data-root.md) | fixed | After an edit of `data_root`, `D/days/DAY` has no data |
+| [290](290-next-day-discards-fix-reports.md) | fixed | `next-day` discards the reports of a lagging FIX session |
+| [291](291-local-replace-not-audited.md) | fixed | `replace` without a quorum leaves no audit record |
+| [292](292-second-recovery-restores-void-entries.md) | fixed | A second recovery restores entries that the first has voided |
+| [293](293-replace-with-a-peer-down.md) | fixed | `replace` accepts a replica whose peer is down |
+| [294](294-split-hides-partition.md) | fixed | In a split, members never reach the other side's partition |
+| [295](295-next-day-discards-native-reports.md) | fixed | `next-day` discards the reports of a lagging native session |
+| [296](296-isolated-gateway-no-offer.md) | fixed | Members stay on an isolated gateway while the primary is often late |
+| [297](297-answers-after-lost-journals.md) | fixed | Wrong answers about the orders from before a loss of the journals |
+| [298](298-backup-cannot-proxy.md) | fixed | A FIX backup that cannot connect to the primary keeps accepting members |
+| [299](299-retry-of-second-replace.md) | fixed | The retry of a second replace reports a filled order as rejected |
+| [300](300-handover-target-not-adjacent.md) | fixed | A FIX primary never gives way to a backup that it cannot reach |
+| [301](301-restored-fix-shard.md) | fixed | A FIX shard that is restored from old copies reuses IDs |
+| [302](302-lost-busy-becomes-duplicate.md) | fixed | An order whose BUSY was lost gets only DUPLICATE |
+| [303](303-first-logon-not-busy.md) | fixed | New FIX orders get ReasonCode 107 instead of busy |
+| [304](304-silent-proxy-delays-cancel.md) | fixed | A silent FIX backup delays its members' cancel on disconnect |
+| [305](305-split-unanswered-fix-orders.md) | fixed | FIX orders stay unanswered after their session crosses a split |
+| [306](306-cancel-during-long-replay.md) | fixed | A cancel during a long replay gets "unknown order" |
+| [307](307-tls-handshake-livelock.md) | fixed | TLS handshakes livelock a relay's WebSocket port |
+| [308](308-resent-cancel-after-clock-step.md) | fixed | After a backward clock step, a resent FIX cancel gets a Reject |
+| [309](309-second-recovery-after-fork.md) | fixed | A second recovery restores void fills if the first kept a forked journal |
+| [310](310-replay-outruns-fix-disk.md) | fixed | A long replay outruns the FIX primary's disk |
+| [311](311-fix-primary-disk-stall.md) | fixed | A FIX primary's stalled disk makes every order busy if one backup is distant |
+| [312](312-clean-stop-during-peer-pause.md) | fixed | A clean stop during a short pause of the remaining peer sends no final state |
+| [316](316-old-tail-is-read.md) | fixed | A replica applies an unsaved entry that its repair has yet to overwrite |
