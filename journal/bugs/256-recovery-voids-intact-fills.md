@@ -1,6 +1,6 @@
 # Bug 256: a recovery cannot keep intact entries that are not recorded as saved
 
-Status: partly fixed. The operator can keep those entries; the proposal cannot.
+Status: open. The operator can keep those entries; the proposal cannot.
 
 **Found by.** An independent tester of the operator's tools.
 

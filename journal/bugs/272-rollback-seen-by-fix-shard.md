@@ -1,6 +1,6 @@
 # Bug 272: a rolled-back partition trades on, although a FIX shard has its lost reports
 
-Status: fixed for a FIX shard. Open for a publisher's checkpoint.
+Status: fixed for a FIX shard; open for a publisher's checkpoint.
 
 **Found by.** An independent tester of the operator's tools.
 

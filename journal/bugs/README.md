@@ -185,7 +185,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [253](253-open-waits-for-down-partition.md) | fixed | `open` keeps healthy partitions closed while one is down |
 | [254](254-edit-renames-gateways.md) | fixed | `publish-config` stops renamed gateways |
 | [255](255-two-lost-hosts-not-replaceable.md) | fixed | Two lost hosts of three cannot be replaced |
-| [256](256-recovery-voids-intact-fills.md) | partly fixed | A recovery cannot keep intact entries that are not recorded as saved |
+| [256](256-recovery-voids-intact-fills.md) | open | A recovery cannot keep intact entries that are not recorded as saved |
 | [257](257-fix-drop-copy-gap-after-upgrade.md) | fixed | An upgrade keeps the gap of a drop copy that was added during the day |
 | [258](258-fix-busy-after-halted-shard.md) | fixed | After a halted shard's restart, the resend of an accepted order gets busy |
 | [259](259-clone-commands-original.md) | fixed | A command in an edited clone reaches the original cluster |
@@ -201,7 +201,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [269](269-mass-cancel-retry-by-new-client.md) | fixed | A mass cancel that a restarted client retries cancels later orders |
 | [270](270-drop-copy-clock-step.md) | fixed | A drop copy's replay is out of order after a backward clock step |
 | [271](271-read-error-blocks-cold-election.md) | fixed | A repaired read error, or one bad sector, prevents a cold election |
-| [272](272-rollback-seen-by-fix-shard.md) | fixed for a FIX shard | A rolled-back partition trades on, although a FIX shard has its lost reports |
+| [272](272-rollback-seen-by-fix-shard.md) | fixed for a FIX shard; open for a publisher's checkpoint | A rolled-back partition trades on, although a FIX shard has its lost reports |
 | [273](273-halt-after-interrupted-rename.md) | fixed | A halt after an interrupted rename is lost |
 | [274](274-delisting-published-after-open.md) | fixed | An interrupted delisting is published after the open |
 | [275](275-used-client-port.md) | fixed | `publish-config` accepts a client port that is in use |
@@ -242,4 +242,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [310](310-replay-outruns-fix-disk.md) | fixed | A long replay outruns the FIX primary's disk |
 | [311](311-fix-primary-disk-stall.md) | fixed | A FIX primary's stalled disk makes every order busy if one backup is distant |
 | [312](312-clean-stop-during-peer-pause.md) | fixed | A clean stop during a short pause of the remaining peer sends no final state |
+| [314](314-itch-reader-of-a-removed-partition.md) | open | A day with fewer partitions cuts off a lagging ITCH reader |
+| [315](315-refused-command-takes-effect.md) | fixed | A command that fails after the end of the day takes effect |
 | [316](316-old-tail-is-read.md) | fixed | A replica applies an unsaved entry that its repair has yet to overwrite |
