@@ -276,3 +276,58 @@ These promises became narrower, which is no fix:
 - A WebSocket client without credit gets no heartbeats (bug 95).
 - A partition that is down can disconnect members if a gateway goes silent too (bugs 69 and 242; open as part of 3).
 - Cancel on disconnect waits up to 3 s after a failover (bug 75), and a replica does not start without its archive (bug 50).
+
+## Sixth review
+
+This covers the changes to existing tests, checks and promises between d9e1530 and cf62540. All verdicts are model-labelled. Those marked
+"Run" come from tests, most of them on 1d0b409, and the others from reading. No reproduction script was run.
+
+| Change | Verdict |
+|---|---|
+| The FIX `OverloadTest` has its released jitter, and no warm-up | Stricter. Run: five cases fail on e57f9cb, before bug 8's fix |
+| Its slow primary accepted three or four batches instead of four or five | Unnecessary, and the lower limit was weaker. Run: 566 orders are accepted before and after the fix, and a planted 1 ms of extra age passed. The released limits are restored |
+| `SyncedOverloadTest` lost its new case of a wait behind a slow sync | Weaker, after a tester's run had many `BUSY` replies (bug 311). That wait is uncounted again |
+| The FIX `CancelOnDisconnectTest` required an earlier cancel | Stricter, but that fix of bug 16 was wrong. Run: a refusing cut and a failed gateway caused a cancel on disconnect, unlike on e57f9cb. Both are reverted, and the case is a test |
+| `ReleasedClientIT` has one failover, and gets its sequenced `BUSY` from the sweep limit | As strict: the matcher writes the same report. It no longer requires a failover to expire an order. Run: both clients pass; no bug was planted |
+| The simulator requires less of a replica after a clean stop | Weaker: it also excused one that recovered from both peers. Now only one that resumes. Run before that correction: four planted bugs of recovery are caught |
+| `wex check` postpones feed deadlines by the subscribers' own pauses | Weaker, without a bound, and changed after a failure (bug 124). It now prints the excused time, and the bug is open again |
+| `wex check` takes the order of FIX requests from the history | As strict for FIX. It no longer checks the order of native requests whose IDs are negative |
+| Four planted bugs have new search strings | As strict. Run: each is caught |
+| `send-a-fix-mass-cancel-without-its-login` and `resend-an-id-that-got-busy` name new tests | Run: both are caught. Random seeds no longer have to find the second |
+| The expected failures of bugs 3, 21 and 62 have new triggers; that of 14 expects `BUSY` | As strict: the three old triggers are passing tests |
+| `FailoverTest` and `ForgottenOrderTest` find an earlier ClOrdID | As strict: the old forms asserted bug 13 |
+| `OverlappingCommandsIT` repeats an outdated `publish-config` once; `RepeatedRecoveryIT` waits for a journal | As strict: the first asserts the refusal's text, and the second only changes the setup |
+| The test of bugs 30 and 32 publishes its listing and rename directly | As strict: the old setup needed bug 315, and the checks after it are unchanged. Run: it passes, and fails with bug 30 planted. Bug 32 was not planted |
+| `ConfigDistributionTest`, `RecoveryEvidenceTest`, `ForeignDataTest`, `RollbackScenarioTest`, the TLS fuzz target, `MarkInput` in the reference book | As strict |
+| `FEED_STALE_MARK`; idle gaps; 5 ms of transit on loopback; stalling subscribers in `wex chaos`; no discarded checkpoints in the simulator; `RandomTrader`; the test of bug 253 | Stricter. A lagging generator can still raise the transit to 250 ms |
+
+The arguments in [bugs](bugs/README.md) that no further fix exists, or that none is needed:
+
+| Bug | Argument | Model-labelled verdict |
+|---|---|---|
+| 2 | Nothing runs in a frozen container | Holds inside it. A watchdog on its host is left to try |
+| 3 | A client without queries can find out only by leaving | Holds |
+| 4 | After a crash, an intact disk looks like an old image, also to witnesses | Holds. The argument for a clean stop holds too. Run: its three planted bugs are caught |
+| 6 | Reading alone takes most of the CPU | Holds for the test's 145 orders/ms. Raising 25 towards 60, and a limit in the library, are left to try |
+| 11 | The window breaks no released promise | Holds. FIX is still weaker than the native rule that a covered order never trades |
+| 13 | Only limits remain | Did not hold: a ClOrdID can take effect twice, or get a false busy. Open again. Holding cancels until the replay ends is left to try |
+| 14, 62 | A prompt `BUSY` cannot be final | Holds while nothing can be saved, and two attempts were measured. Waiting for the mark only while the partition is healthy is left to try |
+| 16 | A dead shard looks like a link that is moving | Holds for a silent shard. Open again. Refusals that every gateway sees are left to try |
+| 18 | Packet loss looks like a dead relay | Two failed attempts in single runs, not a proof. Resuming without full images is left to try |
+| 21 | Throttling delays cancels or all reports | Failed attempts, not a proof. Pacing held cancels is left to try. The native fix shows a gain only in simulation |
+| 75 | The 3 s cannot be shorter | Holds for a silent gateway. After a gateway's exit, a short period waits 250 ms, although fbfc45e promised detection in 25 ms |
+| 86 | No bounded table holds every ClOrdID | Holds for memory, but the released promise is broken. Open again. A lookup on disk is left to try |
+| 95 | Only a broken path causes silence | Holds: fbfc45e required an echo of each ping |
+| 122 | Only refusing logins would help | Did not hold. Another partition's journal, or a file at the gateway, is left to try |
+| 124 | The generator was paused | Not shown: paused relays give the same symptom, which is now an expected failure. A second occurrence is not diagnosed |
+| 256 | One journal cannot show whether its tail was saved | Holds. It now has an expected failure |
+| 284, 290, 295 | `next-day` waits, and otherwise warns | Holds for the reported cases. A warning is no fix for a reader that is disconnected or lags through both waits, or for an ITCH session without an end. Serving the previous day is left to try. Bug 314 is a further gap, with no attempt or test |
+
+These promises became narrower, or are still broken by a bug that is marked as fixed:
+
+- The 5 ms of a FIX order leave out two syncs, one of which is a wait (bugs 8 and 311). That is within the text of fbfc45e, but not the brief's, and has no expected failure.
+- An ITCH session gets no end if all its publishers are down at `next-day` (bug 284), and cancel on disconnect can be late (bug 75).
+- A client that forwards no `GatewayQuery` can be disconnected needlessly, or have its cancels wait (bug 3).
+- A FIX session gets busy during its own large mass cancel with a Side (bug 282). After a shard loses its journals, one partition that is down stops its orders in all (bug 13).
+- `next-day` can fail once and wait twice 300 s (bug 290). A cold start waits for an unreadable archive (bug 265).
+- After the end of the day, `publish-config` and the commands for credentials and operators fail but take effect, and only a repeat audits them (bug 315).

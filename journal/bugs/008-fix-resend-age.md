@@ -1,6 +1,6 @@
 # Bug 8: The wait of a FIX order is understated
 
-Status: fixed, with a limit: the 5 ms still leave out up to two syncs at their recent fastest, so an order can wait one whole slow sync uncounted.
+Status: open. The 5 ms still leave out up to two syncs at their recent fastest, so an order can wait one whole slow sync uncounted.
 
 **Found by.** A review of the documented limits against the brief.
 
@@ -22,6 +22,8 @@ order that arrives during an earlier save is allowed a second sync, since a part
 counts. Backups now detect their own pauses, as the primary does.
 
 **Test.** `ResentOrderTest`, `SyncedOverloadTest` and `OverloadTest` in `wex-fix`, which has its released jitter again, and no warm-up orders.
+`SyncedOverloadTest.shouldCountTheWaitBehindASlowSyncButNotTheSyncItself` is an expected failure. While it passed, steady syncs of 8 ms made 94% of
+the orders busy in one run on real processes, against 0.5% with fbfc45e.
 
 **Cost.** Nearly every resent order gets busy, as does one that waited over 5 ms behind a gap. Uneven syncs make more orders busy
 than before. An idle backup wakes every millisecond. In every replica set, an Append has 8 more bytes and its acknowledgement 24.

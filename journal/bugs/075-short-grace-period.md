@@ -1,6 +1,6 @@
 # Bug 75: A short grace period fires for a connected member
 
-Status: fixed.
+Status: open. The reported case is fixed, but a short period now ends up to 250 ms after a gateway's exit, where fbfc45e promised detection in 25 ms.
 
 **Found by.** An independent tester of the promises.
 
@@ -12,7 +12,7 @@ Status: fixed.
 at most 3 s.
 
 **Test.** `GracePeriodTest.shouldKeepTheOrdersWhenTheGatewayPausesDuringAFailover`,
-`shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset`.
+`shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset`. `shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayExits` is an expected failure.
 
 **Cost.** In those cases, a shorter period ends late. The 3 s cannot be shortened. To a new primary, a gateway that has not connected looks the same whether it has
 exited or is paused with its members connected, and a paused one is promised 3 s. Nor can the wait be limited to that gateway's own sessions: it may have

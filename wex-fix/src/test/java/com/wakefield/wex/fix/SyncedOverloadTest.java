@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +60,27 @@ class SyncedOverloadTest {
         sendWhileBackupsPause(6, TestInitiator.formatOrder("11=A"));
 
         member.expectMessage("150=8|11=A|5002=100");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 8, message = "B:0")
+    void shouldCountTheWaitBehindASlowSyncButNotTheSyncItself() {
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(10_000_000));
+        for (int index = 0; index < 20; index++) {
+            member.sendOrder("11=sample-" + index);
+            member.expectMessage("35=8");
+            exchange.runForMs(50);
+        }
+
+        member.sendOrder("11=A");
+        exchange.runForMs(2);
+        member.sendOrder("11=B");
+
+        assertThat(List.of(member.expectMessage("35=8"), member.expectMessage("35=8")))
+                .map(answer -> answer.get(FIX44Tags.ClOrdID) + ":" + answer.get(FIX44Tags.ExecType))
+                .containsExactlyInAnyOrder("A:0", "B:8");
     }
 
     @Test

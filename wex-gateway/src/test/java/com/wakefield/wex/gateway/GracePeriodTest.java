@@ -171,6 +171,18 @@ class GracePeriodTest {
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
     }
 
+    @Test
+    @ExpectedFailure(bug = 75, message = "CANCELED")
+    void shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayExits() {
+        enterOrder(20);
+        exchange.runForMs(4_000);
+
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.runForMs(150);
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
     private PlainMember enterOrder(int gracePeriodMs) {
         PlainMember member = new PlainMember(exchange, 1, 1, gracePeriodMs);
         member.enterOrder(ACME);
