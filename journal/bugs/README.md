@@ -11,7 +11,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
 | [6](006-saturated-gateway.md) | open | A starved gateway changes links, and one session can collapse it |
 | [7](007-fix-orders-wait-for-all-partitions.md) | fixed | FIX orders in flight at a failover wait for every partition |
-| [8](008-fix-resend-age.md) | fixed, with a limit: the 5 ms still leave out up to two syncs at their recent fastest, so an order can wait one whole slow sync uncounted | The wait of a FIX order is understated |
+| [8](008-fix-resend-age.md) | open | The wait of a FIX order is understated |
 | [9](009-starved-primary-hides-wait.md) | fixed | On starved CPUs, queuedUs misses part of the wait |
 | [10](010-orders-in-a-stall.md) | open | Orders are accepted late when both backups stall |
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
@@ -78,7 +78,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [72](072-replay-waits-for-one-disk.md) | fixed | One replica's disk holds back a replay |
 | [73](073-lagging-report-source.md) | fixed | A quiet gateway stays with a lagging backup |
 | [74](074-cancel-on-disconnect-in-stall.md) | fixed | Cancel on disconnect fires despite a login in time |
-| [75](075-short-grace-period.md) | fixed | A short grace period fires for a connected member |
+| [75](075-short-grace-period.md) | open | A short grace period fires for a connected member |
 | [76](076-silent-fix-shard.md) | fixed | Cancel on disconnect takes 21 s after a silent failure of a shard |
 | [77](077-rejected-login-changes-grace-period.md) | fixed | Rejected logins restart or end the grace period |
 | [78](078-fix-drop-copy-added-late.md) | fixed | A FIX drop copy that is added during the day lacks earlier events |
@@ -242,6 +242,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [310](310-replay-outruns-fix-disk.md) | fixed | A long replay outruns the FIX primary's disk |
 | [311](311-fix-primary-disk-stall.md) | fixed | A FIX primary's stalled disk makes every order busy if one backup is distant |
 | [312](312-clean-stop-during-peer-pause.md) | fixed | A clean stop during a short pause of the remaining peer sends no final state |
-| [314](314-itch-reader-of-a-removed-partition.md) | open | A day with fewer partitions cuts off a lagging ITCH reader |
+| [313](313-gateway-exit-after-next-day.md) | fixed | A gateway's exit after `next-day` discards a native reader's fills |
+| [314](314-itch-reader-of-a-removed-partition.md) | fixed | A day with fewer partitions cuts off a lagging ITCH reader |
 | [315](315-refused-command-takes-effect.md) | fixed | A command that fails after the end of the day takes effect |
 | [316](316-old-tail-is-read.md) | fixed | A replica applies an unsaved entry that its repair has yet to overwrite |
