@@ -1,6 +1,7 @@
 # Bug 315: a command that fails after the end of the day takes effect
 
-Status: fixed.
+Status: open. After the end of the day, `publish-config` and the commands for credentials and operators still fail but take effect, and
+no audit trail has them. `InterruptedCommandsIT.shouldAuditOrRefuseARotationAfterTheEndOfTheDay` is the expected failure.
 
 **Found by.** An independent tester of the wait for readers in `next-day`.
 

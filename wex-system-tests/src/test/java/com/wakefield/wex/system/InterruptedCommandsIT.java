@@ -20,6 +20,7 @@ import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.server.MaintenanceOperations;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +83,36 @@ class InterruptedCommandsIT extends SystemTestBase {
         }
 
         assertThat(loadClusterConfig().revision()).isEqualTo(revision);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 315, message = "the audit trails of both days, after a rotation that took effect")
+    void shouldAuditOrRefuseARotationAfterTheEndOfTheDay() {
+        startCluster(1);
+        runAdmin("close");
+        endDayInJournal();
+        Path auditFile =
+                workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/audit.txt");
+        Path credentialsFile = workingDirectory.resolve("D/credentials.csv");
+        String oldCredentials = TextFiles.read(credentialsFile);
+
+        // On a crowded host, an attempt can time out before it publishes.
+        WexProcess.waitUntil("a published or refused rotation", () -> {
+            WexProcess rotation = startAdmin("rotate-credential native-1 --timeout 5");
+            rotation.waitForExit();
+            String errors = rotation.readErrors();
+            return !TextFiles.read(credentialsFile).equals(oldCredentials)
+                    || (errors.contains("nothing has changed") && errors.contains("has ended"));
+        });
+        runAdmin("next-day " + firstDay.plusDays(1));
+
+        runAdmin("open");
+        enterFirstOrder("order enter --dir D --session native-1 buy 1 ACME 10");
+        boolean isRotated = !TextFiles.read(credentialsFile).equals(oldCredentials);
+        String auditTrails = TextFiles.read(auditFile) + runAdmin("audit");
+        assertThat(auditTrails.contains("rotate-credential"))
+                .as("the audit trails of both days, after a rotation that took %s", isRotated ? "effect" : "no effect")
+                .isEqualTo(isRotated);
     }
 
     @Test
