@@ -1,6 +1,7 @@
 # Bug 284: publishers that are paused during `next-day` leave the ITCH session without its end
 
-Status: fixed.
+Status: open. If all publishers of a partition are down at `next-day`, its ITCH session still gets no `E`, `C` or End of Session.
+`NextDayDeliveryIT.shouldEndTheItchSessionOfAPublisherThatWasDown` is the expected failure. Serving the previous day's journal is left to try.
 
 **Found by.** An independent tester of the clients.
 

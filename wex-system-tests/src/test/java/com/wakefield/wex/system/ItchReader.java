@@ -36,6 +36,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     private long nextSequence = 1;
     private boolean snapshotEnded;
     private boolean sessionEnded;
+    private boolean loginRejected;
     private String eventCodes = "";
     private long lastEventTimeNs;
 
@@ -97,6 +98,10 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         return sessionEnded;
     }
 
+    boolean wasLoginRejected() {
+        return loginRejected;
+    }
+
     String getEventCodes() {
         return eventCodes;
     }
@@ -140,6 +145,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     @Override
     public void loginRejected(SoupBinTCPClient source, SoupBinTCP.LoginRejected rejected) {
         assertThat(rejected.getRejectReasonCode()).isEqualTo(SoupBinTCP.LOGIN_REJECT_CODE_SESSION_NOT_AVAILABLE);
+        loginRejected = true;
     }
 
     @Override

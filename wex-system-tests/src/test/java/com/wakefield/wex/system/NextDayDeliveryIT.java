@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -162,11 +163,7 @@ class NextDayDeliveryIT extends SystemTestBase {
 
         try (ItchReader reader =
                 new ItchReader(config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
-            reader.logIn(endpoint);
-            WexProcess.waitUntil("the close", () -> {
-                reader.receiveMessages(endpoint);
-                return reader.getEventCodes().equals("OSQM");
-            });
+            readSystemEvents(reader, endpoint, "OSQM");
             sendSignal("STOP", publishers);
             WexProcess nextDay = startNextDay("");
             try {
@@ -187,6 +184,33 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
+    @ExpectedFailure(bug = 284, message = "End of Session from the restarted publisher")
+    void shouldEndTheItchSessionOfAPublisherThatWasDown() throws IOException {
+        createCluster("--publishers 1 --sessions 2");
+        ClusterConfig config = loadClusterConfig();
+        Endpoint endpoint = config.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
+        Account account = config.getAccounts(AccessProtocol.ITCH).get(0);
+        runWex("admin close --dir D");
+
+        try (ItchReader reader = new ItchReader(account.credentials());
+                ItchReader newDayReader = new ItchReader(account.credentials())) {
+            readSystemEvents(reader, endpoint, "OSQM");
+            killNodes(waitForNodes(1, hasField("kind", "publisher")));
+            startNextDay("").expectSuccess();
+            runWex("cluster start --dir D");
+            readSystemEvents(newDayReader, endpoint, "OS");
+
+            WexProcess.waitUntil("End of Session or a rejected login", () -> {
+                reader.receiveMessages(endpoint);
+                return reader.hasSessionEnded() || reader.wasLoginRejected();
+            });
+            assertThat(reader.hasSessionEnded())
+                    .as("End of Session from the restarted publisher")
+                    .isTrue();
+        }
+    }
+
+    @Test
     void shouldNameButNotAwaitNodesThatAreDown() {
         createCluster("--publishers 1 --sessions 2");
         Path undeliveredFile = getUndeliveredFile();
@@ -197,6 +221,15 @@ class NextDayDeliveryIT extends SystemTestBase {
                 .contains("discards")
                 .doesNotContain("readers, such as");
         assertThat(undeliveredFile).content().contains("the ITCH session of partition 0", "no reply from gateway-0");
+    }
+
+    private static void readSystemEvents(ItchReader reader, Endpoint endpoint, String expectedCodes)
+            throws IOException {
+        reader.logIn(endpoint);
+        WexProcess.waitUntil("the system events " + expectedCodes, () -> {
+            reader.receiveMessages(endpoint);
+            return reader.getEventCodes().equals(expectedCodes);
+        });
     }
 
     private Path getUndeliveredFile() {
