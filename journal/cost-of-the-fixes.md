@@ -2,9 +2,21 @@
 
 ## Speed
 
-`benchmarks/surge 1500000 20` alternated fbfc45e and b9b4c34 three times on one 32-core virtual machine. The figures are those of host E in
-[the manual](../docs/performance.md). No cost shows: b9b4c34 had fewer busy replies in each pair of runs. The cause of that difference was not
-investigated. All six runs checked clean.
+`benchmarks/surge 1500000 20` alternated fbfc45e with each later commit three times, on a new 32-core virtual machine for each pair. A cell lists
+its runs in order. The p99 is infinite if over 1% of the requests were busy.
+
+| Commit | p99, ms | Busy, % | Longest gap, ms | CPU time withheld, s |
+|---|---|---|---|---|
+| fbfc45e | infinite | 1.30, 1.96, 1.28 | | 31, 15, 4 |
+| b9b4c34 | 10.4, 6.9, 10.4 | 0.48, 0.13, 0.30 | | 19, 4, 14 |
+| fbfc45e | infinite, infinite, 9.3 | 57, 5.44, 0.14 | 121, 33, 21 | 402, 45, 10 |
+| 1d0b409 | infinite, infinite, 11.8 | 33, 3.70, 0.65 | 234, 243, 222 | 155, 42, 13 |
+| fbfc45e | infinite, 5.8, 9.4 | 5.17, 0.01, 0.07 | 74, 11, 22 | 78, 2, 7 |
+| 1391a32 | infinite, 7.2, 7.7 | 4.98, 0.15, 0.22 | 121, 163, 92 | 50, 4, 3 |
+
+The p99 shows no clear cost. On a quiet host, the last two commits have more busy replies, and in every run a longer time in which a partition
+acknowledged nothing. No cancel waited that long, and most of those replies of 1391a32 came in the first three seconds. The cause is not diagnosed;
+three shorter runs on 14 to 18 shared cores had gaps of 15 to 75 ms. The first run of 1d0b409 had late books (bug 124), and the others checked clean.
 
 That surge has no FIX load. Not measured are the extra journal entries of FIX drop copies, the merging of a drop copy's streams, and the longer
 first start after the upgrade.
@@ -14,11 +26,16 @@ first start after the upgrade.
 | Given up | For |
 |---|---|
 | A replica does not start while its archive is not mounted | Bugs 50 and 116 |
-| A gateway keeps its members in a split that looks like a failure, where fbfc45e moved them | Bug 69; see bug 3 |
+| In a split that looks like a failure, a released library moves only once a request waits | Bug 69; see bug 3 |
 | Cancel on disconnect waits 250 ms to 3 s after a failover | Bug 75 |
 | A restarted publisher has no books until a replica serves | Bug 119 |
 | One node's unusable certificate blocks `next-day` | Bug 222 |
 | A killed `restart` or `drain` delays the next by up to 15 s | Bug 237 |
 | A recovery's proposal voids about the last 10 ms of saved entries | Bug 45; see bug 256 |
+| Uneven syncs make more FIX orders busy | Bug 8 |
+| After a FIX shard loses its journals, one partition that is down stops its orders in all | Bug 13 |
+| Books are marked stale while a save takes over about 450 ms | Bug 266 |
+| A stalled reader delays `next-day` by up to twice 300 s | Bugs 290 and 295 |
+| `replace` waits for a peer that is down | Bug 293 |
 
 [Each bug's entry](bugs/README.md) has its smaller costs.

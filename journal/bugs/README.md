@@ -213,7 +213,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [281](281-drop-copy-falls-behind.md) | fixed | A drop copy of several sessions never catches up over slow links |
 | [282](282-side-cancel-stalls-shard.md) | fixed | A large mass cancel with a Side stalls its shard |
 | [283](283-reports-follow-next-day.md) | fixed | `wex order reports --follow` goes silent after `next-day` |
-| [284](284-paused-publishers-miss-the-end.md) | fixed | Publishers that are paused during `next-day` leave the ITCH session without its end |
+| [284](284-paused-publishers-miss-the-end.md) | open | Publishers that are paused during `next-day` leave the ITCH session without its end |
 | [285](285-drop-copy-clock-correction.md) | fixed | A drop copy's replay is out of order after a clock correction |
 | [286](286-side-cancel-waits-for-other-partition.md) | fixed | A mass cancel with a Side waits for another partition |
 | [287](287-poss-dup-after-halted-shard.md) | fixed | After a halted shard's restart, an order with PossDupFlag takes effect again |
@@ -244,5 +244,5 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [312](312-clean-stop-during-peer-pause.md) | fixed | A clean stop during a short pause of the remaining peer sends no final state |
 | [313](313-gateway-exit-after-next-day.md) | fixed | A gateway's exit after `next-day` discards a native reader's fills |
 | [314](314-itch-reader-of-a-removed-partition.md) | fixed | A day with fewer partitions cuts off a lagging ITCH reader |
-| [315](315-refused-command-takes-effect.md) | fixed | A command that fails after the end of the day takes effect |
+| [315](315-refused-command-takes-effect.md) | open | A command that fails after the end of the day takes effect |
 | [316](316-old-tail-is-read.md) | fixed | A replica applies an unsaved entry that its repair has yet to overwrite |
