@@ -246,3 +246,4 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [314](314-itch-reader-of-a-removed-partition.md) | fixed | A day with fewer partitions cuts off a lagging ITCH reader |
 | [315](315-refused-command-takes-effect.md) | open | A command that fails after the end of the day takes effect |
 | [316](316-old-tail-is-read.md) | fixed | A replica applies an unsaved entry that its repair has yet to overwrite |
+| [317](317-timeout-skips-closing.md) | fixed | A timeout can skip the closing of a node |

@@ -53,7 +53,9 @@ final class WorkerFence {
                 task -> new DefaultThreadFactory("node-closer", true)
                         .newThread(task)
                         .start());
-        if (!closing.completeOnTimeout(false, timeout.toMillis(), MILLISECONDS).join()) {
+        // A timeout of closing itself would skip the task if its thread had not started yet.
+        CompletableFuture<Boolean> result = closing.copy();
+        if (!result.completeOnTimeout(false, timeout.toMillis(), MILLISECONDS).join()) {
             LOG.warn("a background task has not ended after {} ms; revoking its access to files", timeout.toMillis());
         }
         revokeAccess();

@@ -44,10 +44,21 @@ class WorkerFenceTest {
         Files.createFile(directory.resolve("journal"));
         Files.createFile(archivePath.resolve("journal"));
         stalledRead.complete(true);
-        memoryFreed.join();
+        assertThat(memoryFreed).succeedsWithin(Duration.ofMinutes(1));
 
         assertThat(directory.toFile().list()).containsExactlyInAnyOrder("archive", "journal");
         assertThat(archivePath.toFile().list()).containsExactly("journal");
+    }
+
+    @Test
+    void shouldCloseTheNodeIfTheTimeoutEndsBeforeTheClosingThreadStarts() {
+        for (int index = 0; index < 1_000; index++) {
+            CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+            fence.closeNode(Duration.ZERO, loop, () -> closed.complete(true));
+
+            assertThat(closed).succeedsWithin(Duration.ofMinutes(1));
+        }
     }
 
     @Test
