@@ -331,3 +331,5 @@ These promises became narrower, or are still broken by a bug that is marked as f
 - A FIX session gets busy during its own large mass cancel with a Side (bug 282). After a shard loses its journals, one partition that is down stops its orders in all (bug 13).
 - `next-day` can fail once and wait twice 300 s (bug 290). A cold start waits for an unreadable archive (bug 265).
 - After the end of the day, `publish-config` and the commands for credentials and operators fail but take effect, and only a repeat audits them (bug 315).
+
+After this review, bugs 8, 75, 284 and 315 were reopened with expected failures, and bug 314 was fixed. Those changes are not reviewed.

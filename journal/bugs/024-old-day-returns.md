@@ -18,5 +18,8 @@ still have replaced each other.
 `shouldFinishADayThatWasChosenBeforeItsCommandAndAllReplicasDied`. The released test that expected an overtaken change to fail now expects
 both changes in order.
 
+The original reproduction paused `set-limits` in its draft after the day had ended. Since the fix of bug 315, that command is refused before it
+writes a draft. The same steps and checks with `add-operator`, which still writes one, pass on 6cf02e0 and show the bug on fbfc45e.
+
 **Cost.** One more round trip and sync per change. Changes that reach disjoint partitions can still replace each other; both then fail as
 incomplete.
