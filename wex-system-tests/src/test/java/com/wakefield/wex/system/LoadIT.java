@@ -16,7 +16,12 @@ class LoadIT extends SystemTestBase {
 
     @Test
     void shouldEndWhileAnotherClientKeepsFillingItsOrders() throws IOException {
-        writeWorkload("buyer", "0,1,enter,1,,ACME,buy,1000000,10,day\n");
+        // On a crowded host, any single order can get BUSY.
+        writeWorkload(
+                "buyer",
+                LongStream.rangeClosed(1, 40)
+                        .mapToObj(orderId -> orderId * 50_000 + ",1,enter," + orderId + ",,ACME,buy,1000000,10,day\n")
+                        .collect(joining()));
         writeWorkload(
                 "seller",
                 LongStream.rangeClosed(1, 6_000)
