@@ -333,3 +333,6 @@ These promises became narrower, or are still broken by a bug that is marked as f
 - After the end of the day, `publish-config` and the commands for credentials and operators fail but take effect, and only a repeat audits them (bug 315).
 
 After this review, bugs 8, 75, 284 and 315 were reopened with expected failures, and bug 314 was fixed. Those changes are not reviewed.
+
+`LoadIT` later failed once with no fills, while 7 of the seller's 41 orders got `BUSY`. Its buyer now sends 40 orders instead of one. A separate
+model-labelled review, by reading, found the old test wrong and the new one as strict. The cause is unproven: 500 ms without a fill would also explain it.
