@@ -336,3 +336,6 @@ After this review, bugs 8, 75, 284 and 315 were reopened with expected failures,
 
 `LoadIT` later failed once with no fills, while 7 of the seller's 41 orders got `BUSY`. Its buyer now sends 40 orders instead of one. A separate
 model-labelled review, by reading, found the old test wrong and the new one as strict. The cause is unproven: 500 ms without a fill would also explain it.
+
+The ITCH reader of `NextDayDeliveryIT` once reconnected while the publisher had closed its port to change days. It now retries a refused
+connection, and must still get the same events and End of Session. That change is not reviewed.

@@ -25,6 +25,7 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -176,7 +177,11 @@ class NextDayDeliveryIT extends SystemTestBase {
                     .doesNotContain("discards");
 
             WexProcess.waitUntil("End of Session", () -> {
-                reader.receiveMessages(endpoint);
+                try {
+                    reader.receiveMessages(endpoint);
+                } catch (ConnectException portClosedForDayChange) {
+                    return false;
+                }
                 return reader.hasSessionEnded();
             });
             assertThat(reader.getEventCodes()).isEqualTo("OSQMEC");
