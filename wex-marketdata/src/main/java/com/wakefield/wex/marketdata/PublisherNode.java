@@ -13,6 +13,7 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
+import com.wakefield.wex.marketdata.itch.UnfinishedSession;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
@@ -77,6 +78,11 @@ public final class PublisherNode implements ManagedNode {
         itchFeed.startSession(recoveryNumber);
         follower =
                 new JournalFollower(loop, cluster, node, start, checkpointer::rebuildPublisher, new JournalListener());
+    }
+
+    /** Also serves {@code session}. Its logins wait until another thread has completed it. */
+    public void serveUnfinishedSession(UnfinishedSession session) {
+        itchFeed.serveUnfinishedSession(session);
     }
 
     @Override

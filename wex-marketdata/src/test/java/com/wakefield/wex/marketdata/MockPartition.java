@@ -178,6 +178,11 @@ final class MockPartition {
         timeNs = SECONDS.toNanos(time.getEpochSecond());
     }
 
+    /** Returns the entry at {@code position}, or no bytes if none starts there. */
+    DirectBuffer readEntry(long position) {
+        return entries.getOrDefault(position, new UnsafeBuffer(new byte[0]));
+    }
+
     long getEndPosition() {
         return endPosition;
     }

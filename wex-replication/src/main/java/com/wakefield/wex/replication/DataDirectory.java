@@ -21,6 +21,9 @@ import java.util.Optional;
 public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeName, LogSizes sizes) {
     public static final String LOCK_FILE_NAME = "node.lock";
 
+    /** The subdirectory that keeps earlier data if {@code dataRoot} cannot. */
+    public static final String FALLBACK_ROOT_NAME = "past-days";
+
     private static final String UNIDENTIFIED_GROUP_NAME = "unidentified";
     private static final String FOREIGN_GROUP_NAME = "foreign";
 

@@ -23,9 +23,8 @@ final class DataRollover {
     private static final Logger LOG = LoggerFactory.getLogger(DataRollover.class);
     private static final String MARKER_NAME = "rolled-over";
     static final String INTERRUPTION_CAUSE = "wex admin recover-partition was interrupted; repeat it";
-    private static final String FALLBACK_ROOT_NAME = "past-days";
     private static final Set<String> PERMANENT_NAMES =
-            Set.of(DataDirectory.LOCK_FILE_NAME, MARKER_NAME, FALLBACK_ROOT_NAME, "lost+found");
+            Set.of(DataDirectory.LOCK_FILE_NAME, MARKER_NAME, DataDirectory.FALLBACK_ROOT_NAME, "lost+found");
 
     /** Bounds the dirty data that a sync of another node's journal can have to wait for. */
     private static final int BYTES_PER_SYNC = 1 << 20;
@@ -46,7 +45,8 @@ final class DataRollover {
             copyFiles(dataRoot.openSubdirectory(groupName));
         } catch (UncheckedIOException e) {
             LOG.error("cannot keep earlier data in {}: {}", dataRoot, e.getMessage());
-            copyFiles(directory.openSubdirectory(FALLBACK_ROOT_NAME).openSubdirectory(groupName));
+            copyFiles(
+                    directory.openSubdirectory(DataDirectory.FALLBACK_ROOT_NAME).openSubdirectory(groupName));
         }
         directory.open(MARKER_NAME).close();
         directory.syncDirectory();

@@ -25,7 +25,6 @@ import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskTree;
 import com.wakefield.wex.transport.EndpointRedirects;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -62,6 +61,7 @@ final class NodeRunner {
     private final SystemPlatform platform = new SystemPlatform();
     private final EventLoop loop = new EventLoop(platform);
     private final WorkerFence fence = new WorkerFence();
+    private final EarlierSessionJob earlierSessionJob;
 
     /** Changes only on the node's event loop. */
     private volatile ConfigVersion version;
@@ -75,6 +75,7 @@ final class NodeRunner {
         this.recoveredAs = recoveredAs;
         this.version = version;
         this.startConfig = version.config();
+        this.earlierSessionJob = new EarlierSessionJob(loop, () -> this.version);
         this.nodeConfig = nodeConfig;
         this.dataDirectory = version.directory().getDataDirectory(nodeConfig);
         this.cpuPlan = CpuPlan.forHost(
@@ -148,6 +149,7 @@ final class NodeRunner {
         }
 
         admin.detachLoop();
+        earlierSessionJob.cancel();
 
         watchdog.ifPresent(PortWatchdog::close);
         httpServices.close();
@@ -166,6 +168,10 @@ final class NodeRunner {
             archiveLink.startMaintenance(loop, replicated.getReplica().getFailures());
             registry.register(
                     JournalState.QUERY, (operator, request) -> JournalState.describeReplica(replicated.getReplica()));
+        }
+        if (nodeConfig.kind() == NodeKind.REPLICA) {
+            new EarlierJournalService(loop, createEarlierDirectories(), startConfig.getReplicaSetName(nodeConfig))
+                    .registerOperation(registry);
         }
     }
 
@@ -206,18 +212,24 @@ final class NodeRunner {
                         matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
             case FIX_GATEWAY -> new FixGatewayNode(loop, disk, createStartConditions(), startConfig, nodeConfig);
-            case PUBLISHER -> new PublisherNode(loop, disk, findEarlierDirectories(), startConfig, nodeConfig);
+            case PUBLISHER -> createPublisher(disk);
             case RELAY -> new RelayNode(loop, startConfig, nodeConfig);
         };
     }
 
-    private List<Disk> findEarlierDirectories() {
-        DiskTree dataRoot = new FileSystemDisk(version.directory().getDataRoot());
-        return dataRoot.listEntries().stream()
-                .filter(name -> name.matches("\\d{8}"))
-                .flatMap(day -> dataRoot.findSubdirectory(day).stream())
-                .flatMap(day -> day.findSubdirectory(nodeConfig.name()).stream())
+    private PublisherNode createPublisher(Disk disk) {
+        List<Disk> directories = createEarlierDirectories().listDirectories().stream()
+                .map(fence::guardDisk)
                 .toList();
+        PublisherNode publisher = new PublisherNode(loop, disk, directories, startConfig, nodeConfig);
+        earlierSessionJob
+                .startIfNeeded(directories, nodeConfig.partition())
+                .ifPresent(publisher::serveUnfinishedSession);
+        return publisher;
+    }
+
+    private EarlierDirectories createEarlierDirectories() {
+        return new EarlierDirectories(new FileSystemDisk(version.directory().getDataRoot()), nodeConfig.name());
     }
 
     private StartConditions createStartConditions() {

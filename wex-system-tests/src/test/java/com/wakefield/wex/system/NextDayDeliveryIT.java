@@ -20,7 +20,6 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -189,7 +188,6 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 284, message = "End of Session from the restarted publisher")
     void shouldEndTheItchSessionOfAPublisherThatWasDown() throws IOException {
         createCluster("--publishers 1 --sessions 2");
         ClusterConfig config = loadClusterConfig();
@@ -212,6 +210,34 @@ class NextDayDeliveryIT extends SystemTestBase {
             assertThat(reader.hasSessionEnded())
                     .as("End of Session from the restarted publisher")
                     .isTrue();
+        }
+    }
+
+    @Test
+    void shouldServeAllEventsThatAPublisherAndAReplicaMissedTwoDaysAgo() throws IOException {
+        createCluster("--publishers 1 --sessions 2");
+        ClusterConfig config = loadClusterConfig();
+        Endpoint endpoint = config.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
+
+        try (ItchReader reader =
+                new ItchReader(config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
+            readSystemEvents(reader, endpoint, "OSQ");
+            killNodes(waitForNodes(1, hasField("kind", "publisher")));
+            // This replica's journal of the day lacks all later entries.
+            killNodes(waitForNodes(1, hasField("name", "replica-0-0")));
+            int fillCount = createFills(SEND_BUFFER_FILL_COUNT);
+            runWex("admin close --dir D");
+            startNextDay("").expectSuccess();
+            startNextDay("").expectSuccess();
+            runWex("cluster start --dir D");
+
+            WexProcess.waitUntil("End of Session", () -> {
+                reader.receiveMessages(endpoint);
+                return reader.hasSessionEnded();
+            });
+            assertThat(reader.getEventCodes()).isEqualTo("OSQMEC");
+            assertThat(reader.getMatchNumbers()).hasSize(fillCount / 2);
+            assertThat(reader.getLevelQuantities()).isEmpty();
         }
     }
 

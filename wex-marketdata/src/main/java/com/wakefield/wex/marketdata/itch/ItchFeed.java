@@ -5,13 +5,10 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.matching.BookListener;
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
@@ -90,6 +87,18 @@ public final class ItchFeed implements AutoCloseable {
                 .filter(session -> session.precedes(format))
                 .forEach(session -> itchServer.addEndedSession(
                         session.name(), sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)));
+    }
+
+    /** Only the end of its journal tells the name of {@code session}, so a login with any name of its day waits. */
+    public void serveUnfinishedSession(UnfinishedSession session) {
+        for (String name : SoupServer.listSessionNames(session.getDay().tradingDay(), format.partition())) {
+            itchServer.addEndedSession(name, sequence -> {
+                EndedSession ended = session.getEndedSession();
+                return ended != null && ended.name().equals(name)
+                        ? ended.tryOpenCursor(log.getReadWorker(), sequence)
+                        : null;
+            });
+        }
     }
 
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
@@ -187,30 +196,34 @@ public final class ItchFeed implements AutoCloseable {
         return current ? snapshots.openCursor() : null;
     }
 
-    private final class BookChanges implements BookListener {
+    private final class BookChanges extends ItchBookListener {
         private static final int ALL_SHARES = Integer.MAX_VALUE;
+
+        BookChanges() {
+            super(encoder, announcer);
+        }
 
         @Override
         public void onOrderAdded(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
-            encoder.writeAdd(listingIndex, exchangeOrderId, side, price, quantity);
+            super.onOrderAdded(listingIndex, exchangeOrderId, side, price, quantity);
             snapshots.recordOrder(listingIndex, exchangeOrderId, side, price, quantity);
         }
 
         @Override
         public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
-            encoder.writeExecution(listingIndex, exchangeOrderId, quantity, matchId);
+            super.onOrderExecuted(listingIndex, exchangeOrderId, price, quantity, matchId);
             snapshots.recordRemoval(exchangeOrderId, quantity);
         }
 
         @Override
         public void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity) {
-            encoder.writeCancel(listingIndex, exchangeOrderId, canceledQuantity);
+            super.onOrderReduced(listingIndex, exchangeOrderId, canceledQuantity);
             snapshots.recordRemoval(exchangeOrderId, canceledQuantity);
         }
 
         @Override
         public void onOrderDeleted(int listingIndex, long exchangeOrderId) {
-            encoder.writeDelete(listingIndex, exchangeOrderId);
+            super.onOrderDeleted(listingIndex, exchangeOrderId);
             snapshots.recordRemoval(exchangeOrderId, ALL_SHARES);
         }
 
@@ -222,19 +235,9 @@ public final class ItchFeed implements AutoCloseable {
                 Side side,
                 int price,
                 int quantity) {
-            encoder.writeReplace(listingIndex, previousExchangeOrderId, exchangeOrderId, price, quantity);
+            super.onOrderReplaced(listingIndex, previousExchangeOrderId, exchangeOrderId, side, price, quantity);
             snapshots.recordRemoval(previousExchangeOrderId, ALL_SHARES);
             snapshots.recordOrder(listingIndex, exchangeOrderId, side, price, quantity);
-        }
-
-        @Override
-        public void onStatusChanged(OrderBook book) {
-            announcer.onStatusChanged(book);
-        }
-
-        @Override
-        public void onMarketStatusChanged(MarketStatus status) {
-            announcer.onMarketStatusChanged(status);
         }
     }
 }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves SoupBinTCP sessions on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
@@ -97,8 +98,19 @@ final class SoupServer implements Agent {
     }
 
     String getSessionName() {
-        char letter = SESSION_LETTERS.charAt((firstRecoveryNumber + recoveryNumber) % SESSION_LETTERS.length());
+        return formatSessionName(tradingDay, firstRecoveryNumber + recoveryNumber, partition);
+    }
+
+    /** {@code recoveryNumber} includes the day's first. */
+    static String formatSessionName(int tradingDay, int recoveryNumber, int partition) {
+        char letter = SESSION_LETTERS.charAt(recoveryNumber % SESSION_LETTERS.length());
         return String.format(Locale.ROOT, "%06d%c%03d", tradingDay % 1_000_000, letter, partition);
+    }
+
+    static List<String> listSessionNames(int tradingDay, int partition) {
+        return IntStream.range(0, SESSION_LETTERS.length())
+                .mapToObj(recoveryNumber -> formatSessionName(tradingDay, recoveryNumber, partition))
+                .toList();
     }
 
     void startSession(int recoveryNumber) {

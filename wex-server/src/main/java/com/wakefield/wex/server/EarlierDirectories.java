@@ -1,0 +1,23 @@
+package com.wakefield.wex.server;
+
+import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.transport.Disk;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the directories to which a node has moved its data of earlier trading days. */
+record EarlierDirectories(Disk dataRoot, String nodeName) {
+    /** This blocks. */
+    List<Disk> listDirectories() {
+        Stream<Disk> fallbackRoot = dataRoot
+                .findSubdirectory(nodeName)
+                .flatMap(directory -> directory.findSubdirectory(DataDirectory.FALLBACK_ROOT_NAME))
+                .stream();
+        return Stream.concat(Stream.of(dataRoot), fallbackRoot)
+                .flatMap(root -> root.listFiles().stream()
+                        .filter(name -> name.matches("\\d{8}"))
+                        .flatMap(day -> root.findSubdirectory(day).stream()))
+                .flatMap(day -> day.findSubdirectory(nodeName).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,73 @@
+package com.wakefield.wex.server;
+
+import static java.util.Comparator.comparingInt;
+
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.marketdata.EarlierDayReplay;
+import com.wakefield.wex.marketdata.itch.UnfinishedSession;
+import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Completes a publisher's ITCH session of the last day on which it ran, if it missed the end of that day. */
+final class EarlierSessionJob {
+    private static final Logger LOG = LoggerFactory.getLogger(EarlierSessionJob.class);
+
+    private final EventLoop loop;
+    private final Supplier<ConfigVersion> versionSupplier;
+    private volatile boolean isCanceled;
+
+    EarlierSessionJob(EventLoop loop, Supplier<ConfigVersion> versionSupplier) {
+        this.loop = loop;
+        this.versionSupplier = versionSupplier;
+    }
+
+    /** Returns the session that a worker has begun to complete, if {@code directories} have one. This blocks. */
+    Optional<UnfinishedSession> startIfNeeded(List<Disk> directories, int partition) {
+        ConfigVersion version = versionSupplier.get();
+        // The first two releases stored the end of no session, and their days stay as they are.
+        if (version.endedDays().isEmpty()) {
+            return Optional.empty();
+        }
+        ClusterDay currentDay = version.config().day();
+        Optional<UnfinishedSession> session = directories.stream()
+                .flatMap(disk -> IdentityFile.read(disk).map(identity -> Map.entry(identity.day(), disk)).stream())
+                .filter(entry -> entry.getKey().precedes(currentDay))
+                .max(comparingInt(entry -> entry.getKey().dayCounter()))
+                .filter(entry -> entry.getKey().tradingDay() != currentDay.tradingDay())
+                .flatMap(entry -> UnfinishedSession.find(
+                        loop.getIoScheduler().createPacedDisk(entry.getValue()), entry.getKey(), partition));
+        session.ifPresent(found -> loop.createWorker("earlier-session").execute(() -> completeSession(found)));
+        return session;
+    }
+
+    /** Makes the worker end soon, without waiting for it. */
+    void cancel() {
+        isCanceled = true;
+    }
+
+    private void completeSession(UnfinishedSession session) {
+        ClusterDay day = session.getDay();
+        LOG.info("completing the ITCH session of {} from the replicas", day);
+        try (EarlierJournalClient client =
+                new EarlierJournalClient(versionSupplier, day, session.getPartition(), () -> isCanceled)) {
+            if (EarlierDayReplay.tryCompleteSession(session, client::readEntries)) {
+                LOG.info("completed the ITCH session of {}", day);
+            } else {
+                LOG.error("cannot complete the ITCH session of {}: two replicas lack a part of its journal", day);
+            }
+        } catch (CancellationException e) {
+            LOG.info("stopped completing the ITCH session of {}", day);
+        } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
+            LOG.error("cannot complete the ITCH session of {}; a restart tries again: {}", day, e.toString());
+        }
+    }
+}
