@@ -20,6 +20,7 @@ import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
@@ -30,8 +31,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Terminates members' connections and routes their requests to the partitions. A gateway stores nothing durable, so any
- * gateway can resume any session.
+ * Terminates members' connections and routes their requests to the partitions. A gateway stores no request or report,
+ * so any gateway can resume any session.
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
     private static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
@@ -58,21 +59,24 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final ClientDrain drain;
     private final FixNodeHandler fixNodeHandler;
 
-    public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
+    public GatewayNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
         this(
                 loop,
+                disk,
                 config,
                 node,
                 Math.min(MAX_TOTAL_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / MEMORY_SHARE_DIVISOR));
     }
 
-    GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
+    GatewayNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
         this.loop = loop;
         this.dayCounter = config.day().dayCounter();
         this.directory = new Directory(config);
         HedgeLimiter hedgeLimiter = new HedgeLimiter(config.getPartitionCount());
+        HeldLoginFile heldLoginFile = new HeldLoginFile(loop, disk, config.day());
         this.partitions = IntStream.range(0, config.getPartitionCount())
-                .mapToObj(partition -> new PartitionClient(loop, config, node, partition, directory, hedgeLimiter))
+                .mapToObj(partition ->
+                        new PartitionClient(loop, config, node, partition, directory, hedgeLimiter, heldLoginFile))
                 .toList();
         this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());

@@ -19,19 +19,21 @@ import java.util.function.IntPredicate;
 /**
  * One login of a session, from its Login message until its connection closes. Once its resume positions have proved
  * valid, the login is journaled in every partition, where it fences the session's older connections and sets its grace
- * period. It is accepted once the partitions that are up have confirmed it.
+ * period. It is accepted once the partitions that are up have confirmed it, and it is stored for the others.
  */
 final class MemberLogin {
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     /**
-     * A primary that responds but has not answered by now does not delay trading on the other partitions any longer.
+     * A primary that responds but has not answered by now, or a stalled disk, does not delay trading on the other
+     * partitions any longer.
      */
     private static final long PHASE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
     private enum Phase {
         CHECKING_POSITIONS,
         AWAITING_CONFIRMATIONS,
+        STORING,
         ACCEPTED
     }
 
@@ -55,6 +57,7 @@ final class MemberLogin {
     private final Timer pollTimer;
     private Phase phase = Phase.CHECKING_POSITIONS;
     private long phaseDeadlineNs;
+    private int pendingWriteCount;
 
     MemberLogin(
             EventLoop loop,
@@ -250,8 +253,29 @@ final class MemberLogin {
             }
         }
         if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
+            storeLogin();
+        }
+        if (phase == Phase.STORING && (pendingWriteCount == 0 || loop.getNowNs() >= phaseDeadlineNs)) {
             acceptLogin();
         }
+    }
+
+    /** The grace period must reach a partition that has not confirmed this login, even if every gateway restarts. */
+    private void storeLogin() {
+        phase = Phase.STORING;
+        phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
+        for (PartitionClient partition : partitions) {
+            if (isTrading
+                    && !routes[partition.getIndex()].isConfirmed()
+                    && partition.getLogins().tryStoreInput(id, this::onLoginWritten)) {
+                pendingWriteCount++;
+            }
+        }
+    }
+
+    private void onLoginWritten() {
+        pendingWriteCount--;
+        advancePhase();
     }
 
     private boolean isPhaseComplete(IntPredicate hasAnswered) {

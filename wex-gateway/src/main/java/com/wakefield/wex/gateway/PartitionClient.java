@@ -70,11 +70,12 @@ final class PartitionClient implements ReplicaLink.Listener {
             NodeConfig gateway,
             int index,
             Directory directory,
-            HedgeLimiter hedgeLimiter) {
+            HedgeLimiter hedgeLimiter,
+            HeldLoginFile heldLoginFile) {
         this.loop = loop;
         this.index = index;
         this.directory = directory;
-        this.logins = new PartitionLogins(loop, this);
+        this.logins = new PartitionLogins(loop, this, heldLoginFile);
         this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
         this.responsivenessChangeNs = loop.getNowNs();
@@ -231,6 +232,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     public void onAck(ReplicaLink link, LinkAckDecoder ack) {
         if (reportRouter.getSources().contains(link) || !reportRouter.hasSubscriptions()) {
             window.acknowledge(ack.linkSequence());
+            logins.removeSavedInputs();
         }
         if (ack.appliedPosition() > seenPosition) {
             seenEpoch = ack.appliedEpoch();
@@ -358,6 +360,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         delayController.clear();
         window = new InputWindow(loop, delayController);
+        logins.onLinkReset();
         seenEpoch = 0;
         seenPosition = 0;
         reportRouter.disconnectMembers("partition " + index + " has been recovered; log in again");

@@ -15,19 +15,24 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway has to tell one partition's primary about its logins. */
 final class PartitionLogins {
     private static final long NOT_SHARED = Long.MIN_VALUE;
+    private static final long NOT_FORWARDED = Long.MAX_VALUE;
 
-    private static final class UnsentInput {
+    private static final class UnsavedInput {
         private final UnsafeBuffer frame;
         private final long submissionNs;
         private long acceptanceNs = NOT_SHARED;
+        private long linkSequence = NOT_FORWARDED;
+        private HeldLoginFile.@Nullable Entry fileEntry;
         private boolean closed;
 
-        UnsentInput(UnsafeBuffer frame, long submissionNs) {
+        UnsavedInput(UnsafeBuffer frame, long submissionNs) {
             this.frame = frame;
             this.submissionNs = submissionNs;
         }
@@ -35,12 +40,15 @@ final class PartitionLogins {
 
     private final EventLoop loop;
     private final Set<LoginId> connectedLogins = new LinkedHashSet<>();
-    private final Map<LoginId, UnsentInput> unsentInputs = new LinkedHashMap<>();
+    private final Map<LoginId, UnsavedInput> unsavedInputs = new LinkedHashMap<>();
     private final PartitionClient partition;
+    private final HeldLoginFile file;
 
-    PartitionLogins(EventLoop loop, PartitionClient partition) {
+    PartitionLogins(EventLoop loop, PartitionClient partition, HeldLoginFile file) {
         this.loop = loop;
         this.partition = partition;
+        this.file = file;
+        file.listEntries(partition.getIndex()).forEach(this::restoreInput);
     }
 
     /** Tells this and every later primary whether a login is connected, for cancel on disconnect. */
@@ -52,22 +60,35 @@ final class PartitionLogins {
 
     /** Forwards {@code input} as soon as a primary responds. */
     void submitInput(LoginId login, UnsafeBuffer input) {
-        unsentInputs.put(login, new UnsentInput(input, loop.getNowNs()));
+        unsavedInputs.put(login, new UnsavedInput(input, loop.getNowNs()));
         forwardInputs();
+    }
+
+    /**
+     * Adds {@code login} to the file and returns true, unless the partition has saved it. {@code onWritten} then runs
+     * after the file's next write.
+     */
+    boolean tryStoreInput(LoginId login, Runnable onWritten) {
+        UnsavedInput input = unsavedInputs.get(login);
+        if (input != null) {
+            storeInput(input);
+            file.runAfterWrite(onWritten);
+        }
+        return input != null;
     }
 
     /** Only a trading login has a grace period, and so needs copies at other gateways. */
     void onAccepted(LoginId login, boolean isTrading) {
         removePredecessors(login, loop.getNowNs());
-        UnsentInput input = unsentInputs.get(login);
+        UnsavedInput input = unsavedInputs.get(login);
         if (input != null && isTrading) {
             input.acceptanceNs = loop.getNowNs();
         }
     }
 
-    /** Sends another gateway the unsent logins that this one has accepted since {@code startNs}. */
+    /** Sends another gateway the unsaved logins that this one has accepted since {@code startNs}. */
     void shareInputs(Connection peer, long startNs) {
-        for (UnsentInput input : unsentInputs.values()) {
+        for (UnsavedInput input : unsavedInputs.values()) {
             if (input.acceptanceNs != NOT_SHARED && input.acceptanceNs >= startNs) {
                 UnsafeBuffer copy = copyWithAge(input);
                 peer.append(new HeldLoginEncoder(), copy, 0, copy.capacity()).partition(partition.getIndex());
@@ -77,25 +98,43 @@ final class PartitionLogins {
 
     /** Forwards another gateway's login like a closed one. If both arrive, the second has no effect. */
     void addSharedInput(UnsafeBuffer frame, long arrivalNs) {
-        LoginInputDecoder decoder = new Frame().wrap(frame, 0).decode(new LoginInputDecoder());
-        LoginId login = new LoginId(decoder.session(), decoder.loginNumber(), decoder.loginToken(), decoder.clientId());
-        UnsentInput input = new UnsentInput(frame, arrivalNs - MILLISECONDS.toNanos(decoder.closedAgeMs()));
-        input.closed = true;
-        removePredecessors(login, input.submissionNs);
-        unsentInputs.put(login, input);
-        forwardInputs();
+        LoginInputDecoder decoder = decodeInput(frame);
+        LoginId login = LoginId.fromInput(decoder);
+        if (!unsavedInputs.containsKey(login)) {
+            UnsavedInput input = new UnsavedInput(frame, arrivalNs - MILLISECONDS.toNanos(decoder.closedAgeMs()));
+            input.closed = true;
+            removePredecessors(login, input.submissionNs);
+            unsavedInputs.put(login, input);
+            storeInput(input);
+            forwardInputs();
+        }
     }
 
     /** Keeps the input of a login whose connection has closed, because it sets the session's grace period. */
     void retainInput(LoginId login) {
-        UnsentInput input = unsentInputs.get(login);
+        UnsavedInput input = unsavedInputs.get(login);
         if (input != null) {
             input.closed = true;
         }
     }
 
     void withdrawInput(LoginId login) {
-        unsentInputs.remove(login);
+        UnsavedInput input = unsavedInputs.remove(login);
+        if (input != null) {
+            removeFileEntry(input);
+        }
+    }
+
+    /** Call this after each acknowledgement of the link. */
+    void removeSavedInputs() {
+        if (!unsavedInputs.isEmpty()) {
+            removeInputs((login, input) -> partition.isAcknowledged(input.linkSequence));
+        }
+    }
+
+    /** The link's sequence numbers start again, after a recovery that has canceled all orders. */
+    void onLinkReset() {
+        removeInputs((login, input) -> input.linkSequence != NOT_FORWARDED);
     }
 
     void onPrimaryLinkOpen() {
@@ -109,26 +148,62 @@ final class PartitionLogins {
     void forwardInputs() {
         if (partition.hasResponsivePrimary()) {
             partition.getScheduler().forwardMarks();
-            unsentInputs.forEach(this::forwardInput);
-            unsentInputs.clear();
+            unsavedInputs.forEach(this::forwardInput);
         }
     }
 
     /** Bounds the retained inputs: a closed login need not be sent once a later one of its session is accepted. */
     private void removePredecessors(LoginId login, long submissionNs) {
-        unsentInputs
-                .entrySet()
-                .removeIf(entry -> entry.getValue().closed
-                        && entry.getValue().submissionNs <= submissionNs
-                        && entry.getKey().session() == login.session()
-                        && entry.getKey().number() <= login.number());
+        removeInputs((other, input) -> input.closed
+                && input.submissionNs <= submissionNs
+                && other.session() == login.session()
+                && other.number() <= login.number());
     }
 
-    private void forwardInput(LoginId login, UnsentInput input) {
-        partition.forwardLogin(login.session(), input.closed ? copyWithAge(input) : input.frame);
+    private void removeInputs(BiPredicate<LoginId, UnsavedInput> filter) {
+        unsavedInputs.entrySet().removeIf(entry -> {
+            boolean isRemoved = filter.test(entry.getKey(), entry.getValue());
+            if (isRemoved) {
+                removeFileEntry(entry.getValue());
+            }
+            return isRemoved;
+        });
     }
 
-    private UnsafeBuffer copyWithAge(UnsentInput input) {
+    private void storeInput(UnsavedInput input) {
+        long timestampNs = loop.getClock().getWallClockNs() - (loop.getNowNs() - input.submissionNs);
+        input.fileEntry = new HeldLoginFile.Entry(partition.getIndex(), timestampNs, input.frame);
+        file.addEntry(input.fileEntry);
+    }
+
+    /** The login's connection has closed with the previous process. Its copy goes to the other gateways again. */
+    private void restoreInput(HeldLoginFile.Entry entry) {
+        long ageNs = Math.max(0, loop.getClock().getWallClockNs() - entry.timestampNs());
+        UnsavedInput input = new UnsavedInput(entry.frame(), loop.getNowNs() - ageNs);
+        input.acceptanceNs = loop.getNowNs();
+        input.fileEntry = entry;
+        input.closed = true;
+        unsavedInputs.put(LoginId.fromInput(decodeInput(entry.frame())), input);
+    }
+
+    private void removeFileEntry(UnsavedInput input) {
+        if (input.fileEntry != null) {
+            file.removeEntry(input.fileEntry);
+        }
+    }
+
+    private static LoginInputDecoder decodeInput(UnsafeBuffer frame) {
+        return new Frame().wrap(frame, 0).decode(new LoginInputDecoder());
+    }
+
+    private void forwardInput(LoginId login, UnsavedInput input) {
+        if (input.linkSequence == NOT_FORWARDED) {
+            input.linkSequence =
+                    partition.forwardLogin(login.session(), input.closed ? copyWithAge(input) : input.frame);
+        }
+    }
+
+    private UnsafeBuffer copyWithAge(UnsavedInput input) {
         UnsafeBuffer copy = new UnsafeBuffer(new byte[input.frame.capacity()]);
         copy.putBytes(0, input.frame, 0, copy.capacity());
         long ageMs = NANOSECONDS.toMillis(loop.getNowNs() - input.submissionNs);

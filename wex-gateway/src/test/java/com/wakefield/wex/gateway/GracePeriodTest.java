@@ -119,13 +119,28 @@ class GracePeriodTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 122, message = "CANCELED")
     void shouldApplyTheSettingOfALoginAfterAllGatewaysFailedWhileThePartitionWasDown() {
         enterOrder(0);
 
         logInDuringOutageAndRestartGateways(1_000, List.of(exchange.getGateway(0), exchange.getGateway(1)));
 
         assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 122, message = "CANCELED")
+    void shouldApplyTheSettingOfALoginIfThePartitionReturnsBeforeAnyGateway() {
+        enterOrder(1_000);
+        exchange.pausePartition(0);
+        new PlainMember(exchange, 1, 2, 0);
+        List<NodeConfig> gateways = List.of(exchange.getGateway(0), exchange.getGateway(1));
+        gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
+        exchange.resumePartition(0);
+        exchange.runForMs(8_000);
+        gateways.forEach(exchange::start);
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
     }
 
     @ParameterizedTest

@@ -26,7 +26,11 @@ class LinkStabilityTest {
                 node,
                 0,
                 new Directory(exchange.getConfig()),
-                new HedgeLimiter(1));
+                new HedgeLimiter(1),
+                new HeldLoginFile(
+                        gateway.getLoop(),
+                        gateway.getHost().getDisk("other"),
+                        exchange.getConfig().day()));
         exchange.waitUntil(partition::hasResponsivePrimary);
         DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(CancelOnDisconnect.OFF, 0);
         Set<ReplicaLink> usedLinks = new LinkedHashSet<>();
