@@ -16,6 +16,11 @@ ClOrdID and as a name of its order. A collision can refuse a new ClOrdID, but ne
 An order is not forwarded before that replay. A restarted shard looks like a new day until a partition answers, so an order for a partition
 that the session has never reached gets busy, or ReasonCode 107 with PossResend (bug 303). Once the loss is known, every order gets 107 until all partitions are replayed.
 
+Cancels are held instead. A cancel waits for the replay of its order's partition, a mass cancel with a Side covers a partition's orders at the end
+of its replay, and any other mass cancel is sent to each partition after its replay (`FixPartitionMassCancel`). One whose digest a replay has shown gets
+ReasonCode 101. The digest can be in any partition, so the replays count together, without those that are down or have stalled for 1 to 2 s (`FixReplayedInput`). This also
+ended two faults of the first fix: a cancel right behind the Logon got "unknown order", and one that was held waited for all partitions.
+
 A recovery from a surviving journal was not built: that journal can lack the newest ClOrdIDs, and there may be none.
 
 **Test.** `SequenceResetTest`, `RestartedShardTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
@@ -24,10 +29,20 @@ member's own, as `FixPromisesTest` shows.
 
 **Cost.** A reset repeats more reports, and any unconfirmed report causes a TestRequest in each heartbeat interval. A digest takes up to 8
 bytes in a partition's journal and in its stored answer. After a loss of the journals, a partition that is down stops the session's orders
-in all partitions.
+in all partitions, and a member's cancels wait for the replay of its day. Cancel on disconnect and the kill switch do not wait.
 
-It stays open for these cases after such a loss; `RestartedShardTest.shouldNotRepeatAMassCancelThatPrecedesTheReplay` is an expected
-failure. Before a partition has revealed the loss, a repeat without PossResend gets busy although its first copy took effect.
-A cancel is never refused, so one that is repeated before the replay ends runs again. A ClOrdID that
-no partition has seen, such as one that the shard answered with busy, can take effect for the first time, unless it is an order with PossResend. And the
-requests from before a mid-day upgrade have no digest.
+**Still open.** After such a loss, a ClOrdID is treated as new if no partition that is up has its digest. Each case has two histories that leave
+the same data on all nodes that are up, but need different answers.
+
+| The first copy | Why no shard can answer both histories correctly |
+|---|---|
+| Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldNotReuseAClOrdIdThatOnlyAnUnavailablePartitionKnows`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
+| Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
+| Precedes an upgrade on that day | The released formats wrote the ClOrdID only to the lost journals |
+| Was an order, and no partition has revealed the loss yet | An ordinary first Logon looks the same, and must get busy (bug 303) |
+
+A mass cancel with a Side leaves its digest only in the cancel of an order, so one that found none is in the second row (`shouldNotRepeatASideCancelThatHasFoundNoOrder`), and its repeat cancels
+later orders. That case is not impossible: each such request could also send every partition a native request without effect. That was not built, because
+it adds a new kind of pending request to every ordinary day, and false refusals to native drop copies.
+
+The same data is why later reports of an earlier order have its native order ID as ClOrdID, as fbfc45e documented, until a replace names it: a digest cannot be inverted.

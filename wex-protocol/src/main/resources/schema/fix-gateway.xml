@@ -129,6 +129,19 @@
     <field name="partition" id="2" type="uint16"/>
   </sbe:message>
 
+  <sbe:message name="FixReplayedInput" id="218" sinceVersion="3"
+    description="Like FixCaughtUpInput for one partition, while another is down. It refuses no order.">
+    <field name="session" id="1" type="int32"/>
+    <field name="partition" id="2" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="FixPartitionMassCancel" id="219" sinceVersion="3"
+    description="To an order gateway, which forwards it to this partition only, if that has a covered symbol.">
+    <field name="request" id="1" type="Request"/>
+    <field name="firstLoginNumber" id="2" type="int32" description="As in OrderRequest."/>
+    <field name="partition" id="3" type="uint16"/>
+  </sbe:message>
+
   <!-- The two stored messages cannot grow: their lengths determine the slots of the output log. -->
   <sbe:message name="FixSessionMessage" id="210" description="A sent message that concerns no order.">
     <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest."/>

@@ -193,6 +193,18 @@ class CancelOnDisconnectTest {
         assertThat(cancelReasons).isEmpty();
     }
 
+    @Test
+    void shouldStartTheGracePeriodAtALogoutWhoseReplyWaitsBehindUnreadReports() {
+        TestInitiator member = enterOrderWithGracePeriod(100);
+        member.getConnection().setReadEnabled(false);
+        IntStream.range(0, 40_000).forEach(index -> member.send("35=H|11=A|55=ACME|54=1"));
+        exchange.runForMs(1_000);
+
+        member.send("35=5");
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(100L, 110L);
+    }
+
     private TestInitiator enterOrderWithGracePeriod(int gracePeriodMs) {
         return enterOrderWithGracePeriod(gracePeriodMs, exchange.getFixPrimary());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
  */
 class FloodTest {
     private static final long MESSAGE_COST_NS = 30_000;
+    private static final long SLOW_MESSAGE_COST_NS = 10 * MESSAGE_COST_NS;
     private static final int LIGHT_ORDER_COUNT = 40;
 
     private final TestExchange exchange =
@@ -32,13 +34,28 @@ class FloodTest {
 
     @Test
     void shouldAcceptTheOrdersOfAnotherSession() {
+        checkAcceptedOrders(MESSAGE_COST_NS, 60);
+    }
+
+    @Test
+    void shouldAcceptOrdersOnASlowCpuWithoutAFlood() {
+        checkAcceptedOrders(SLOW_MESSAGE_COST_NS, 0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 21, message = "accepted orders")
+    void shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu() {
+        checkAcceptedOrders(SLOW_MESSAGE_COST_NS, 60);
+    }
+
+    private void checkAcceptedOrders(long messageCostNs, int floodOrdersPerMs) {
         TestInitiator flooder = exchange.logOn("fix-1");
         TestInitiator member = exchange.logOn("fix-2");
         flooder.getConnection().setReadEnabled(false);
-        chargeForMessages(member.process.getLoop());
+        chargeForMessages(member.process.getLoop(), messageCostNs);
 
         for (int timeMs = -50; timeMs < 10 * LIGHT_ORDER_COUNT; timeMs++) {
-            for (int count = 0; count < 60; count++) {
+            for (int count = 0; count < floodOrdersPerMs; count++) {
                 flooder.sendOrder("11=" + flooder.nextSeqNum);
             }
             if (timeMs >= 0 && timeMs % 10 == 0) {
@@ -55,7 +72,7 @@ class FloodTest {
                 .isEqualTo(LIGHT_ORDER_COUNT);
     }
 
-    private void chargeForMessages(EventLoop otherLoop) {
+    private void chargeForMessages(EventLoop otherLoop, long messageCostNs) {
         Node node = exchange.getNode(exchange.getFixPrimary());
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
         Timer resumeTimer = otherLoop.createTimer(primary::resume);
@@ -67,7 +84,7 @@ class FloodTest {
             long newCount = receivedCount - chargedCount.getAndSet(receivedCount);
             if (newCount > 0) {
                 primary.pause();
-                otherLoop.execute(() -> resumeTimer.schedule(newCount * MESSAGE_COST_NS));
+                otherLoop.execute(() -> resumeTimer.schedule(newCount * messageCostNs));
             }
         });
     }

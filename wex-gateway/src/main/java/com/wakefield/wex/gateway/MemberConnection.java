@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.EnableGatewayQueriesDecoder;
+import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.GatewayOfferEncoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
@@ -204,6 +205,10 @@ final class MemberConnection implements ConnectionHandler {
         } else if (frame.getType() == FixSymbolRouteDecoder.TEMPLATE_ID
                 && account.protocol().isFix()) {
             confirmRoute(frame);
+        } else if (login != null
+                && frame.getType() == FixPartitionMassCancelDecoder.TEMPLATE_ID
+                && account.protocol().isFix()) {
+            login.onPartitionMassCancel(frame.decode(new FixPartitionMassCancelDecoder()), connection.getArrivalNs());
         } else if (frame.getType() == EnableGatewayQueriesDecoder.TEMPLATE_ID) {
             forwardsQueries = true;
         } else if (frame.getType() == GatewayQueryDecoder.TEMPLATE_ID) {

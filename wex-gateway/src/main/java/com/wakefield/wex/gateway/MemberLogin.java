@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
+import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryEncoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
@@ -103,6 +104,10 @@ final class MemberLogin {
     void onRequest(OrderRequestDecoder message, long arrivalNs) {
         meter.onRequest(message.request().requestId(), arrivalNs);
         requestRouter.route(message, arrivalNs);
+    }
+
+    void onPartitionMassCancel(FixPartitionMassCancelDecoder message, long arrivalNs) {
+        requestRouter.routePartitionMassCancel(message, arrivalNs);
     }
 
     long getHeldBytes() {

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
@@ -24,6 +26,7 @@ final class RequestRouter {
     private final MemberOutput output;
     private final SessionRoute[] routes;
     private final boolean readOnly;
+    private final boolean isFix;
     private final OrderInputEncoder inputEncoder = new OrderInputEncoder();
     private final OrderInputDecoder input =
             new Frame().wrap(Frame.allocate(inputEncoder), 0).decode(new OrderInputDecoder());
@@ -51,6 +54,7 @@ final class RequestRouter {
         this.routes = routes;
         this.highestSentOrderIds = new long[routes.length];
         this.readOnly = !account.protocol().isTrading();
+        this.isFix = account.protocol().isFix();
         inputEncoder.session(account.session()).loginNumber(loginNumber);
     }
 
@@ -86,10 +90,28 @@ final class RequestRouter {
             for (int index = 0; index < routes.length; index++) {
                 submitCancel(index, message, arrivalNs);
             }
-        } else if (knownDuplicate) {
+        } else if (knownDuplicate && !isFix) {
+            // A FIX shard repeats no ID, but can send a mass cancel after later requests.
             output.refuse(request, 0, ReportType.DUPLICATE, Reason.NONE);
         } else {
             routeUnknownSymbol(message, arrivalNs);
+        }
+    }
+
+    void routePartitionMassCancel(FixPartitionMassCancelDecoder message, long arrivalNs) {
+        RequestDecoder request = Requests.checkFormat(message.request());
+        int partition = message.partition();
+        if (readOnly || request.action() != Action.MASS_CANCEL || partition >= routes.length) {
+            throw new ProtocolException("FixPartitionMassCancel needs a trading session, action MASS_CANCEL and a"
+                    + " partition below " + routes.length + ", but has " + request.action() + " and " + partition);
+        }
+        if (Requests.isForAllPartitions(request) || findPartition(request.symbol()) == partition) {
+            inputEncoder
+                    .knownDuplicate(Booleans.encode(false))
+                    .firstLoginNumber(message.firstLoginNumber())
+                    .highestSentOrderId(highestSentOrderIds[partition]);
+            Requests.copy(request, inputEncoder.request());
+            routes[partition].submit(input, arrivalNs);
         }
     }
 

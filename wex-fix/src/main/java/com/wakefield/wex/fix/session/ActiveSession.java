@@ -45,6 +45,7 @@ final class ActiveSession {
 
     private int cancelOnDisconnectMs;
     private int unappliedLogonCount;
+    private boolean hasStartedGracePeriod;
     private boolean restricted;
     private boolean stoppedAtLimit;
 
@@ -97,7 +98,16 @@ final class ActiveSession {
     void attach(SessionProtocol newProtocol) {
         protocol = newProtocol;
         gracePeriodTimer.cancel();
+        hasStartedGracePeriod = false;
         server.getCounters().sessionCount++;
+    }
+
+    /** Starts the grace period, unless it has started since the last Logon. */
+    void startGracePeriod() {
+        if (!hasStartedGracePeriod && cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
+            gracePeriodTimer.schedule(MILLISECONDS.toNanos(cancelOnDisconnectMs));
+        }
+        hasStartedGracePeriod = true;
     }
 
     void detach() {
@@ -229,9 +239,7 @@ final class ActiveSession {
 
     private void journalLogoff() {
         server.getInputs().appendLogoff(account.session());
-        if (cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
-            gracePeriodTimer.schedule(MILLISECONDS.toNanos(cancelOnDisconnectMs));
-        }
+        startGracePeriod();
     }
 
     /** {@code startNs} is from an earlier primary's wall clock, which may be ahead of this one. */

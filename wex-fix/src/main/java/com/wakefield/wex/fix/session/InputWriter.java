@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.FixConfirmationInputEncoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputEncoder;
+import com.wakefield.wex.protocol.codec.FixReplayedInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
@@ -126,6 +127,11 @@ final class InputWriter {
 
     void appendCaughtUp(int session, long firstRequestId) {
         startInput(new FixCaughtUpInputEncoder(), null).session(session).firstRequestId(firstRequestId);
+        appendInput(buffer);
+    }
+
+    void appendReplayed(int session, int partition) {
+        startInput(new FixReplayedInputEncoder(), null).session(session).partition(partition);
         appendInput(buffer);
     }
 

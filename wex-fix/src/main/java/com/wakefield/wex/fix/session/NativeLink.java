@@ -14,12 +14,14 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FixPartitionMassCancelEncoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
@@ -81,10 +83,7 @@ final class NativeLink implements ConnectionHandler {
     private final ReportDecoder report = new ReportDecoder();
     private final long[] replayEndsByPartition;
     private final BitSet replayingPartitions = new BitSet();
-
-    // These two cover all logins of this link.
-    private final BitSet openedPartitions = new BitSet();
-    private final BitSet replayedPartitions = new BitSet();
+    private final FirstReplay firstReplay;
     private @Nullable Connection connection;
     private @Nullable LinkProber prober;
     private long batchStartNs;
@@ -107,6 +106,7 @@ final class NativeLink implements ConnectionHandler {
         this.gatewayFinder = new GatewayFinder(
                 server.getLoop(), server.getDirectory().getNativeCredentials(account), this::moveToGateway);
         this.lostOrders = new LostOrders(server.getInputs(), account.session());
+        this.firstReplay = new FirstReplay(server.getLoop(), server.getInputs(), account.session());
         this.maxBacklogBytes =
                 account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
         this.replayEndsByPartition = new long[server.getDirectory().getPartitionCount()];
@@ -120,7 +120,7 @@ final class NativeLink implements ConnectionHandler {
 
     /** Returns whether it is logged in, and knows the earlier requests of each partition that has responded. */
     boolean isReady() {
-        return loggedIn && (hasReplayedDay() || replayedPartitions.equals(openedPartitions));
+        return loggedIn && (hasReplayedDay() || firstReplay.isComplete());
     }
 
     /**
@@ -134,7 +134,7 @@ final class NativeLink implements ConnectionHandler {
         int partition = server.getDirectory().findPartition(symbol);
         return partition == FixDirectory.NO_PARTITION
                 ? symbol != Symbols.ALL && isReady()
-                : replayedPartitions.get(partition);
+                : firstReplay.isJournaled(partition);
     }
 
     /** Ends any current login and requests the number for the next one. */
@@ -164,6 +164,12 @@ final class NativeLink implements ConnectionHandler {
         if (Requests.isCancel(request.action())) {
             lastCancelRequestId = request.requestId();
             watchdog.onCancelSent();
+            SessionState state = server.getState(account);
+            if (state.awaitsReplay(request)) {
+                state.getReplayedPartitions()
+                        .forEach(partition -> sendToPartition(request, firstLoginNumber, partition));
+                return;
+            }
         } else if (loggedIn) {
             startBatchIfDue();
         }
@@ -176,8 +182,19 @@ final class NativeLink implements ConnectionHandler {
         }
     }
 
+    /** Sends {@code partition} the mass cancels that have waited for its replay. */
+    void onPartitionReplayed(int partition) {
+        SessionState state = server.getState(account);
+        state.forEachPendingRequest((request, firstLoginNumber) -> {
+            if (state.awaitsReplay(request)) {
+                sendToPartition(request, firstLoginNumber, partition);
+            }
+        });
+    }
+
     void close() {
         loggedIn = false;
+        firstReplay.stopTimer();
         retryTimer.cancel();
         gatewayFinder.stopQueries();
         lostOrders.clear();
@@ -222,7 +239,6 @@ final class NativeLink implements ConnectionHandler {
             case ReportDecoder.TEMPLATE_ID -> onReport(frame);
             case StreamOpenedDecoder.TEMPLATE_ID -> {
                 StreamOpenedDecoder stream = frame.decode(new StreamOpenedDecoder());
-                openedPartitions.set(stream.partition(), account.protocol().isTrading());
                 replayEndsByPartition[stream.partition()] = stream.lastReportSequence();
                 advanceReplay(stream.partition(), stream.nextReportSequence() - 1);
             }
@@ -235,8 +251,13 @@ final class NativeLink implements ConnectionHandler {
                         frame.decode(new FixSymbolRouteDecoder()).symbol());
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
-            case LoginRejectedDecoder.TEMPLATE_ID ->
-                usedLoginNumber = frame.decode(new LoginRejectedDecoder()).loginNumber();
+            case LoginRejectedDecoder.TEMPLATE_ID -> {
+                LoginRejectedDecoder rejection = frame.decode(new LoginRejectedDecoder());
+                // That reason can name this login itself, which is no evidence of a lost journal.
+                if (rejection.reason() != LoginRejectReason.INVALID_RESUME_POSITION) {
+                    usedLoginNumber = rejection.loginNumber();
+                }
+            }
             default -> throw frame.createUnexpectedTypeException();
         }
     }
@@ -256,6 +277,16 @@ final class NativeLink implements ConnectionHandler {
         gatewayIndex++;
         retryTimer.schedule(retryDelayNs);
         retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+    }
+
+    private void sendToPartition(RequestDecoder massCancel, int firstLoginNumber, int partition) {
+        if (loggedIn) {
+            FixPartitionMassCancelEncoder encoder = requireNonNull(connection)
+                    .append(new FixPartitionMassCancelEncoder())
+                    .firstLoginNumber(firstLoginNumber)
+                    .partition(partition);
+            Requests.copy(massCancel, encoder.request());
+        }
     }
 
     /** An order's wait is counted here until the start of its batch, and by the order gateway from then on. */
@@ -309,9 +340,13 @@ final class NativeLink implements ConnectionHandler {
     }
 
     private void advanceReplay(int partition, long reportSequence) {
-        if (replayingPartitions.get(partition) && reportSequence >= replayEndsByPartition[partition]) {
+        if (!replayingPartitions.get(partition)) {
+            return;
+        }
+        boolean isReplayed = reportSequence >= replayEndsByPartition[partition];
+        firstReplay.onProgress(partition, isReplayed);
+        if (isReplayed) {
             replayingPartitions.clear(partition);
-            replayedPartitions.set(partition);
             answerLostOrders(IntStream.of(partition));
         }
     }
@@ -320,7 +355,11 @@ final class NativeLink implements ConnectionHandler {
         if (loggedIn && replayingPartitions.isEmpty()) {
             server.getInputs().appendCaughtUp(account.session(), firstRequestId);
             lostOrders.clear();
+            firstReplay.onCaughtUp();
         } else if (loggedIn) {
+            if (!hasReplayedDay()) {
+                firstReplay.journalWhenComplete();
+            }
             partitions.forEach(partition -> lostOrders.onPartitionReplayed(requireNonNull(connection), partition));
         }
     }

@@ -116,6 +116,8 @@ final class SessionProtocol {
             heartbeats.stop();
             deliveryProbe.stop();
             session.send(SessionMessages.createMessage(FIX44MsgTypes.Logout, cause));
+            // The connection can stay open for its unread messages.
+            session.startGracePeriod();
             sender.closeAfterJournaledMessages();
         }
     }

@@ -202,6 +202,14 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
+    public void onPartitionReplayed(SessionState session, int partition) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.getLink().onPartitionReplayed(partition);
+        }
+    }
+
+    @Override
     public void onBusyReply() {
         counters.busyCount++;
     }

@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.FixConfirmationInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputDecoder;
+import com.wakefield.wex.protocol.codec.FixReplayedInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputDecoder;
@@ -60,6 +61,9 @@ public final class FixState implements StateMachine {
         /** {@code request} has become pending. {@code firstLoginNumber} is 0 unless it is a mass cancel. */
         default void onRequest(SessionState session, RequestDecoder request, int firstLoginNumber) {}
 
+        /** {@code partition} has become one of {@link SessionState#getReplayedPartitions}. */
+        default void onPartitionReplayed(SessionState session, int partition) {}
+
         /** A request has been answered with busy. */
         default void onBusyReply() {}
 
@@ -79,6 +83,7 @@ public final class FixState implements StateMachine {
     private final Outbox outbox = new Outbox(this);
     private final RequestProcessor requests = new RequestProcessor(this, outbox);
     private final ReportProcessor reports = new ReportProcessor(this, outbox, requests);
+    private final HeldCancelProcessor heldCancels = new HeldCancelProcessor(this, requests);
     private final InputHandler inputHandler = this::onInput;
     private final Frame inputFrame = new Frame();
     private final Frame payloadFrame = new Frame();
@@ -230,7 +235,13 @@ public final class FixState implements StateMachine {
             case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
             case FixCaughtUpInputDecoder.TEMPLATE_ID -> {
                 FixCaughtUpInputDecoder caughtUp = input.decode(new FixCaughtUpInputDecoder());
-                reports.onCaughtUp(selectSession(caughtUp.session()), caughtUp.firstRequestId());
+                SessionState session = selectSession(caughtUp.session());
+                reports.onCaughtUp(session, caughtUp.firstRequestId());
+                heldCancels.onDayReplayed(session);
+            }
+            case FixReplayedInputDecoder.TEMPLATE_ID -> {
+                FixReplayedInputDecoder replayed = input.decode(new FixReplayedInputDecoder());
+                heldCancels.onPartitionReplayed(selectSession(replayed.session()), replayed.partition());
             }
             case FixConfirmationInputDecoder.TEMPLATE_ID -> {
                 FixConfirmationInputDecoder confirmation = input.decode(new FixConfirmationInputDecoder());
@@ -292,6 +303,10 @@ public final class FixState implements StateMachine {
                 session.getMessageStore().discardUnconfirmedReports();
             } else if (format.isBefore(FixFormat.V4) && newFormat == FixFormat.V4) {
                 session.dropCopies.forEach(dropCopy -> skipCopiedEvents(session, dropCopy));
+                for (String text : session.missedNews) {
+                    outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
+                }
+                session.missedNews.clear();
             }
         }
         format = newFormat;

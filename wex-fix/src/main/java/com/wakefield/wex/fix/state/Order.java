@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.state;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;
@@ -69,6 +70,11 @@ final class Order {
     /** Returns whether the journal has the order's request, and so its flags, its TimeInForce and its exact Side. */
     boolean hasKnownTerms() {
         return decoder.timeInForce() != 0;
+    }
+
+    /** Returns the partition of an accepted order. */
+    int getPartition() {
+        return (int) (decoder.exchangeOrderId() % MarketRules.MAX_PARTITION_COUNT);
     }
 
     /** Returns whether the order is in a book, or on its way there. */

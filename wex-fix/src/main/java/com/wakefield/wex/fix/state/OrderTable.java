@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix.state;
 
-import com.wakefield.wex.protocol.MarketRules;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -119,7 +118,7 @@ final class OrderTable {
             Order found = findByFirstOrderId(firstOrderId);
             if (found != null
                     && found.isOpen()
-                    && found.read().exchangeOrderId() % MarketRules.MAX_PARTITION_COUNT == partition
+                    && found.getPartition() == partition
                     && arena.getLong(found.getAddress() + ACCEPTANCE_SEQUENCE_OFFSET) > reportSequence) {
                 action.accept(found);
             }

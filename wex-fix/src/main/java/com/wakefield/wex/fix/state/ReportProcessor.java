@@ -50,9 +50,10 @@ final class ReportProcessor {
             case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
             case NOTICE -> {
                 onPartitionRecovered(session, report);
-                if (session.getIdentity().isDropCopy()
-                        && previousSequence > report.previousOrderId()
-                        && !state.getFormat().isBefore(FixFormat.V4)) {
+                boolean hasVoidReports = previousSequence > report.previousOrderId();
+                if (hasVoidReports && state.getFormat().isBefore(FixFormat.V4)) {
+                    session.dropCopies.forEach(dropCopy -> dropCopy.missedNews.add(formatLateNews(report)));
+                } else if (hasVoidReports && session.getIdentity().isDropCopy()) {
                     rewindStream(session, report);
                 }
             }
@@ -63,14 +64,20 @@ final class ReportProcessor {
             }
         }
         if (pending == null
-                && (!session.hasReplayedDay || session.hasLostHistory || report.orderId() >= session.getNextRequestId())
+                && mayAnswerLostRequest(session, report)
                 && !session.getIdentity().isDropCopy()) {
             recoverClOrdId(session, report);
         }
         requests.getSideCancels().continueRequests(session);
     }
 
-    /** {@code report} may answer a request that the journal has lost. */
+    /** The second answer to a held mass cancel must not make it a duplicate of itself. */
+    private static boolean mayAnswerLostRequest(SessionState session, ReportDecoder report) {
+        return session.hasReplayedDay
+                ? session.hasLostHistory || report.orderId() >= session.getNextRequestId()
+                : report.reportSequence() != 0 && !session.isReplayed(report.partition());
+    }
+
     private static void recoverClOrdId(SessionState session, ReportDecoder report) {
         if (UsedClOrdIds.isDigest(report.requestId())) {
             session.pendingRequests.skipSequencesThrough(report.orderId());
@@ -113,12 +120,8 @@ final class ReportProcessor {
             if (pending.request().orderId() < firstRequestId
                     && !Requests.isCancel(pending.request().action())) {
                 refuse(session, pending, FixReason.BUSY.getCode(), 0);
-            } else if (PendingRequests.isHeld(pending)) {
-                requests.releaseCancel(session, pending);
             }
         });
-        session.hasReplayedDay = true;
-        requests.getSideCancels().continueRequests(session);
     }
 
     /** Returns false for a repeat. A login resumes from the applied positions, and a drop copy's may be ahead. */
@@ -171,16 +174,15 @@ final class ReportProcessor {
         }
         if (precedesJournal) {
             session.hasLostHistory = true;
-            requests.getSideCancels().onReplayedOrder(session, report.firstOrderId(), report.symbol(), side);
+            requests.getSideCancels()
+                    .onReplayedOrder(session, report.partition(), report.firstOrderId(), report.symbol(), side);
         }
     }
 
     /** The partition cancels the orders that it knows. The orders whose acceptance it has lost are canceled here. */
     private void onPartitionRecovered(SessionState session, ReportDecoder notice) {
         long lastSurvivingSequence = notice.previousOrderId();
-        String text = "partition " + notice.partition() + " has lost data: its reports after ExecID " + notice.session()
-                + "-" + notice.partition() + "-" + lastSurvivingSequence
-                + " are void, and its open orders are canceled";
+        String text = formatNewsPrefix(notice) + " are void, and its open orders are canceled";
         long newsIndex = outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
         MutableLong lastIndex = new MutableLong(newsIndex);
         session.getOrders(notice.session())
@@ -192,6 +194,20 @@ final class ReportProcessor {
                     lastIndex.set(sendEvent(session, order, false));
                 });
         session.events.addNotice(notice.partition(), notice.reportSequence(), newsIndex, lastIndex.get());
+    }
+
+    /** Valid reports have followed such a notice by the time of its News, so that names both ends of the void ones. */
+    private static String formatLateNews(ReportDecoder notice) {
+        return formatNewsPrefix(notice) + " and before " + formatExecId(notice, notice.reportSequence()) + " are void";
+    }
+
+    private static String formatNewsPrefix(ReportDecoder notice) {
+        return "partition " + notice.partition() + " has lost data: its reports after ExecID "
+                + formatExecId(notice, notice.previousOrderId());
+    }
+
+    private static String formatExecId(ReportDecoder notice, long reportSequence) {
+        return notice.session() + "-" + notice.partition() + "-" + reportSequence;
     }
 
     /** Void reports may have closed orders that the drop copy no longer holds, so it reads the surviving ones again. */

@@ -225,13 +225,15 @@ final class RequestProcessor {
             sendReject(session, input, null, reason);
             return;
         }
-        if (order == null && reason == NO_REASON && lacksEarlierOrders(session)) {
-            session.pendingRequests.holdCancel(input, computeDigest(input), key);
-            return;
-        }
         // The ID names the order even if the request fails, so a cancel works behind a replace that gets busy.
         if (order != null && (order.isOpen() || !isBeforeV4())) {
             addAlias(session, input, order, key);
+        }
+        if (reason == NO_REASON
+                && input.request().action() == Action.CANCEL
+                && (mustHoldCancel(session, order) || (order == null && precedesFirstReplay(session, input)))) {
+            session.pendingRequests.holdCancel(input, computeDigest(input), key);
+            return;
         }
         if (order == null || !order.isOpen()) {
             rejectForTarget(session, input, order);
@@ -255,9 +257,20 @@ final class RequestProcessor {
         }
     }
 
-    /** Forwards or refuses the selected request {@code held}, which has waited for the end of the replay. */
+    private boolean mustHoldCancel(SessionState session, @Nullable Order target) {
+        return target == null ? lacksEarlierOrders(session) : session.awaitsReplay(target) && !isBeforeV4();
+    }
+
+    private static boolean precedesFirstReplay(SessionState session, FixRequestInputDecoder input) {
+        return Booleans.decode(input.precedesReplay()) && !session.hasReplayedDay;
+    }
+
+    /** Forwards or refuses the selected request {@code held}, unless it has to wait for a further replay. */
     void releaseCancel(SessionState session, FixRequestInputDecoder held) {
         Order order = findTarget(session, held, session.pendingRequests.getHeldOrderId());
+        if (mustHoldCancel(session, order)) {
+            return;
+        }
         if (order == null || !order.isOpen()) {
             rejectForTarget(session, held, order);
             completeRequest(session);
@@ -309,7 +322,7 @@ final class RequestProcessor {
         }
     }
 
-    private void answerDuplicate(SessionState session, FixRequestInputDecoder input) {
+    void answerDuplicate(SessionState session, FixRequestInputDecoder input) {
         boolean isNewOrder = input.request().action() == Action.ENTER;
         Order order =
                 isNewOrder ? findOrder(session, input.buffer(), ClOrdIds.getOffset(input)) : findTarget(session, input);

@@ -2,13 +2,16 @@ package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.StreamPositions;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The replicated state of one FIX session. Only {@link FixState} changes it. */
@@ -28,6 +31,10 @@ public final class SessionState {
     final StreamPositions rereadEnds = new StreamPositions();
     /** Up to where a drop copy of an earlier format lacks reports, because they preceded its creation. */
     final StreamPositions missedEnds = new StreamPositions();
+    /** The Texts of the News that an earlier format has not sent to a drop copy. */
+    final List<String> missedNews = new ArrayList<>();
+    /** The partitions that have been replayed before {@link #hasReplayedDay}. */
+    final BitSet replayedPartitions = new BitSet();
 
     long nextInboundSeqNum = 1;
     long unrecordedAliasCount;
@@ -103,6 +110,15 @@ public final class SessionState {
         return hasReplayedDay;
     }
 
+    /** Returns whether {@code request} may go only to {@link #getReplayedPartitions}. Another may have run it. */
+    public boolean awaitsReplay(RequestDecoder request) {
+        return !hasReplayedDay && isMassCancelWithDigest(request);
+    }
+
+    public IntStream getReplayedPartitions() {
+        return replayedPartitions.stream();
+    }
+
     /** Returns the sequence number of the next native request; see {@link PendingRequests}. */
     public long getNextRequestId() {
         return pendingRequests.getNextRequestId();
@@ -149,9 +165,25 @@ public final class SessionState {
         return identity;
     }
 
+    static boolean isMassCancelWithDigest(RequestDecoder request) {
+        return request.action() == Action.MASS_CANCEL && UsedClOrdIds.isDigest(request.requestId());
+    }
+
+    boolean isReplayed(int partition) {
+        return hasReplayedDay || replayedPartitions.get(partition);
+    }
+
+    /** Returns whether {@code order} precedes a loss of the journal, and its partition may have later requests. */
+    boolean awaitsReplay(Order order) {
+        return !order.hasKnownTerms() && !isReplayed(order.getPartition());
+    }
+
     /** Returns whether a partition may still replay orders from before a loss of the journal. */
     boolean mayHaveUnknownOrders() {
-        return !hasReplayedDay && (hasLostHistory || streamPositions.toList().isEmpty());
+        return !hasReplayedDay
+                && (hasLostHistory
+                        || replayedPartitions.isEmpty()
+                        || streamPositions.toList().isEmpty());
     }
 
     OrderTable getOrders(int session) {
@@ -191,10 +223,18 @@ public final class SessionState {
         output.writeBoolean(exceededMemoryShare);
         output.writeBoolean(hasLostHistory);
         output.writeBoolean(hasReplayedDay);
+        output.writeInt(replayedPartitions.cardinality());
+        for (int partition : replayedPartitions.stream().toArray()) {
+            output.writeInt(partition);
+        }
         refusedClOrdIds.writeTo(output);
         events.writeTo(output);
         sideCancels.writeTo(output);
         unsentCancels.writeTo(output);
+        output.writeInt(missedNews.size());
+        for (String text : missedNews) {
+            output.writeUTF(text);
+        }
     }
 
     void readFrom(DataInput input) throws IOException {
@@ -220,10 +260,16 @@ public final class SessionState {
         exceededMemoryShare = input.readBoolean();
         hasLostHistory = input.readBoolean();
         hasReplayedDay = input.readBoolean();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            replayedPartitions.set(input.readInt());
+        }
         refusedClOrdIds.readFrom(input);
         events.readFrom(input);
         sideCancels.readFrom(input);
         unsentCancels.readFrom(input);
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            missedNews.add(input.readUTF());
+        }
     }
 
     private static void writePositions(StreamPositions source, DataOutput output) throws IOException {

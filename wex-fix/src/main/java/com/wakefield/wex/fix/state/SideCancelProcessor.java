@@ -10,6 +10,9 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 
@@ -48,13 +51,44 @@ final class SideCancelProcessor {
         }
         long symbol = input.request().symbol();
         long requestId = session.getNextRequestId();
-        SideIndex index = session.getOwnOrders().getSideIndex();
-        LongArrayList lists = index.detachLists(symbol, input.side());
+        LongArrayList lists = detachLists(session, input, order -> !session.awaitsReplay(order));
         if (input.refusalReason() != 0 && lists.isEmpty()) {
             return false;
         }
         session.pendingRequests.add(input, 0, clOrdIdKey, 0, symbol);
         session.sideCancels.addRequest(requestId).isPartitionReplayed = !Booleans.decode(input.precedesReplay());
+        startBatches(session, requestId, lists);
+        continueRequests(session);
+        return true;
+    }
+
+    /** Lets the unanswered requests cover the orders that have waited for the replay of {@code partitions}. */
+    void coverReplayedOrders(SessionState session, IntPredicate partitions) {
+        for (long requestId : session.sideCancels.getRequestIds()) {
+            SideCancels.Progress progress = session.sideCancels.getProgress(requestId);
+            if (!progress.isDuplicate) {
+                FixRequestInputDecoder input = requireNonNull(session.pendingRequests.find(requestId));
+                LongArrayList lists = detachLists(
+                        session, input, order -> !order.hasKnownTerms() && partitions.test(order.getPartition()));
+                progress.isPartitionReplayed |= input.request().symbol() != Symbols.ALL && !lists.isEmpty();
+                startBatches(session, requestId, lists);
+            }
+        }
+    }
+
+    private static LongArrayList detachLists(
+            SessionState session, FixRequestInputDecoder input, Predicate<Order> oldestOrderFilter) {
+        OrderTable orders = session.getOwnOrders();
+        return orders.getSideIndex()
+                .detachLists(
+                        input.request().symbol(),
+                        input.side(),
+                        firstOrderId ->
+                                oldestOrderFilter.test(requireNonNull(orders.findByFirstOrderId(firstOrderId))));
+    }
+
+    private void startBatches(SessionState session, long requestId, LongArrayList lists) {
+        SideIndex index = session.getOwnOrders().getSideIndex();
         Queue<Batch> batches = new ArrayDeque<>();
         lists.forEachLong(list -> {
             Batch batch = session.unsentCancels.createBatch(requestId, index.getSymbol(list), list);
@@ -68,13 +102,12 @@ final class SideCancelProcessor {
                 batches.add(batch);
             }
         }
-        continueRequests(session);
-        return true;
     }
 
     /** An order from before the loss of the journal has been replayed. It precedes every request. */
-    void onReplayedOrder(SessionState session, long firstOrderId, long symbol, byte side) {
-        for (long requestId : session.sideCancels.getRequestIds()) {
+    void onReplayedOrder(SessionState session, int partition, long firstOrderId, long symbol, byte side) {
+        // The end of a first replay covers its orders.
+        for (long requestId : session.isReplayed(partition) ? session.sideCancels.getRequestIds() : Set.<Long>of()) {
             FixRequestInputDecoder input = requireNonNull(session.pendingRequests.find(requestId));
             if (SideIndex.coversSide(input.side(), side)
                     && (input.request().symbol() == Symbols.ALL
@@ -107,9 +140,13 @@ final class SideCancelProcessor {
         for (SideCancels.Progress finished = session.sideCancels.pollFinished(mayHaveUnknownOrders);
                 finished != null;
                 finished = session.sideCancels.pollFinished(mayHaveUnknownOrders)) {
-            requests.startMassCancelReport(requireNonNull(session.pendingRequests.find(finished.requestId)))
-                    .lastQuantity(finished.canceledCount);
-            outbox.sendOrderMessage(session);
+            FixRequestInputDecoder input = requireNonNull(session.pendingRequests.find(finished.requestId));
+            if (finished.isDuplicate) {
+                requests.answerDuplicate(session, input);
+            } else {
+                requests.startMassCancelReport(input).lastQuantity(finished.canceledCount);
+                outbox.sendOrderMessage(session);
+            }
             requests.completeRequest(session);
         }
     }

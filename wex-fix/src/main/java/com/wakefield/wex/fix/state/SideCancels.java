@@ -31,6 +31,9 @@ final class SideCancels {
         final long requestId;
         int canceledCount;
         boolean isPartitionReplayed;
+        /** Whether a replay has shown that the ClOrdID is used. It then covers no further orders. */
+        boolean isDuplicate;
+
         private int openCount;
 
         private Progress(long requestId) {
@@ -45,6 +48,10 @@ final class SideCancels {
 
     Progress addRequest(long requestId) {
         return progressByRequestId.computeIfAbsent(requestId, Progress::new);
+    }
+
+    Progress getProgress(long requestId) {
+        return requireNonNull(progressByRequestId.get(requestId));
     }
 
     /** Returns the request IDs, oldest first. */
@@ -64,7 +71,7 @@ final class SideCancels {
         orderCount++;
         batchIdsByFirstOrderId.put(firstOrderId, batchId);
         requestIdsByFirstOrderId.put(firstOrderId, requestId);
-        requireNonNull(progressByRequestId.get(requestId)).openCount++;
+        getProgress(requestId).openCount++;
     }
 
     void onOrderClosed(long firstOrderId, boolean byMassCancel) {
@@ -74,7 +81,7 @@ final class SideCancels {
             closedBatchIds.addLong(batchIdsByFirstOrderId.get(firstOrderId));
             batchIdsByFirstOrderId.remove(firstOrderId);
             requestIdsByFirstOrderId.remove(firstOrderId);
-            Progress progress = requireNonNull(progressByRequestId.get(requestId));
+            Progress progress = getProgress(requestId);
             progress.openCount--;
             progress.canceledCount += byMassCancel ? 1 : 0;
         }
@@ -87,7 +94,7 @@ final class SideCancels {
             return null;
         }
         Progress oldest = progressByRequestId.values().iterator().next();
-        return oldest.openCount == 0 && (oldest.isPartitionReplayed || !mayHaveUnknownOrders)
+        return oldest.openCount == 0 && (oldest.isPartitionReplayed || oldest.isDuplicate || !mayHaveUnknownOrders)
                 ? progressByRequestId.remove(oldest.requestId)
                 : null;
     }
@@ -102,6 +109,7 @@ final class SideCancels {
             output.writeInt(progress.canceledCount);
             output.writeInt(progress.openCount);
             output.writeBoolean(progress.isPartitionReplayed);
+            output.writeBoolean(progress.isDuplicate);
         }
     }
 
@@ -114,6 +122,7 @@ final class SideCancels {
             progress.canceledCount = input.readInt();
             progress.openCount = input.readInt();
             progress.isPartitionReplayed = input.readBoolean();
+            progress.isDuplicate = input.readBoolean();
         }
     }
 }

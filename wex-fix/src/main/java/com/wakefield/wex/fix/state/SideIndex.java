@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.Symbols;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -93,22 +94,28 @@ final class SideIndex {
         }
     }
 
-    /** Returns the lists that a mass cancel covers. They get no further orders, and need {@link #freeList}. */
-    LongArrayList detachLists(long symbol, byte side) {
-        LongArrayList detached = new LongArrayList();
+    /**
+     * Returns the lists that a mass cancel covers, and whose oldest first order ID {@code filter} accepts. They get no
+     * further orders, and need {@link #freeList}.
+     */
+    LongArrayList detachLists(long symbol, byte side, LongPredicate filter) {
+        LongArrayList lists = new LongArrayList();
         for (int index = 0; index < SIDES.length(); index++) {
             if (sideSentinels[index] == Arena.NULL || !coversSide(side, SIDES.charAt(index))) {
                 continue;
             }
             if (symbol == Symbols.ALL) {
-                while (!isEmpty(sideSentinels[index])) {
-                    detached.addLong(detachList(arena.getLong(sideSentinels[index]) - SIDE_LINKS_OFFSET));
+                long sentinel = sideSentinels[index];
+                for (long links = arena.getLong(sentinel); links != sentinel; links = arena.getLong(links)) {
+                    lists.addLong(links - SIDE_LINKS_OFFSET);
                 }
             } else if (listsByKey.contains(getKey(symbol, index))) {
-                detached.addLong(detachList(listsByKey.get(getKey(symbol, index))));
+                lists.addLong(listsByKey.get(getKey(symbol, index)));
             }
         }
-        return detached;
+        lists.removeIfLong(list -> !filter.test(arena.getLong(arena.getLong(list) + VALUE_OFFSET)));
+        lists.forEachLong(this::detachList);
+        return lists;
     }
 
     long getSymbol(long list) {

@@ -61,6 +61,10 @@ final class UsedClOrdIds {
         return ids.containsSelected() || isRecovered() || (hasFingerprints() && fingerprints.contains(fingerprint));
     }
 
+    boolean isRecovered() {
+        return digest != 0 && recoveredDigests.contains(digest);
+    }
+
     void markUsed() {
         if (format == FixFormat.V2) {
             fingerprints.add(fingerprint);
@@ -101,10 +105,6 @@ final class UsedClOrdIds {
         fingerprints.readFrom(input);
         ids.readFrom(input);
         recoveredDigests.readFrom(input);
-    }
-
-    private boolean isRecovered() {
-        return digest != 0 && recoveredDigests.contains(digest);
     }
 
     private boolean hasFingerprints() {

@@ -194,6 +194,33 @@ class ReleasedFormatTest {
                         missed -> assertThat(missed).contains("\00117=3-9-1\001"));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void shouldTellADropCopyWhichReportsWereVoidedBeforeTheUpgrade(Release release) throws IOException {
+        replayJournal(release, false);
+        applyAcceptance(BUYER, 1);
+        applyAcceptance(BUYER, 2);
+        shard.applyReport(
+                BUYER,
+                notice -> notice.reportType(ReportType.NOTICE)
+                        .session(BUYER)
+                        .partition(9)
+                        .previousOrderId(1)
+                        .reportSequence(1_002));
+        applyAcceptance(BUYER, 1_003);
+        addLateDropCopy();
+        shard.restoreSnapshot(shard.writeSnapshot());
+        long firstSeqNum = shard.getStore(DROP_COPY).getNextSeqNum();
+
+        applyUpgrade(FixFormat.CURRENT);
+
+        assertThat(shard.formatMessages(DROP_COPY, firstSeqNum))
+                .singleElement()
+                .asString()
+                .contains("\00135=B\001", "after ExecID 3-9-1 and before 3-9-1002 are void");
+        assertThat(shard.formatMessages(LATE_DROP_COPY, 1)).isEmpty();
+    }
+
     private void addLateDropCopy() {
         long memberId = requireNonNull(shard.getState().findSession(BUYER))
                 .getIdentity()

@@ -1,0 +1,72 @@
+package com.wakefield.wex.fix.state;
+
+import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+
+/**
+ * Releases the cancels and mass cancels that have waited for the first replay of a partition. The replay has shown
+ * which of them repeat a ClOrdID from before a loss of the journal. Those are answered as duplicates.
+ */
+final class HeldCancelProcessor {
+    private final FixState state;
+    private final RequestProcessor requests;
+
+    HeldCancelProcessor(FixState state, RequestProcessor requests) {
+        this.state = state;
+        this.requests = requests;
+    }
+
+    void onPartitionReplayed(SessionState session, int partition) {
+        if (session.hasReplayedDay) {
+            return;
+        }
+        boolean isFirstReplay = !session.isReplayed(partition);
+        session.replayedPartitions.set(partition);
+        answerDuplicates(session);
+        releaseCancels(session);
+        if (isFirstReplay) {
+            requests.getSideCancels().coverReplayedOrders(session, replayed -> replayed == partition);
+            state.getListener().onPartitionReplayed(session, partition);
+        }
+        requests.getSideCancels().continueRequests(session);
+    }
+
+    void onDayReplayed(SessionState session) {
+        if (!session.hasReplayedDay) {
+            answerDuplicates(session);
+            requests.getSideCancels().coverReplayedOrders(session, partition -> !session.isReplayed(partition));
+            session.hasReplayedDay = true;
+            releaseCancels(session);
+        }
+        requests.getSideCancels().continueRequests(session);
+    }
+
+    private void answerDuplicates(SessionState session) {
+        session.pendingRequests.forEach(pending -> {
+            if (SideCancelProcessor.isSideCancel(pending) && isRecovered(session, pending)) {
+                session.sideCancels.getProgress(pending.request().requestId()).isDuplicate = true;
+            } else if ((PendingRequests.isHeld(pending) || session.awaitsReplay(pending.request()))
+                    && isRecovered(session, pending)) {
+                requests.answerDuplicate(session, pending);
+                requests.completeRequest(session);
+            }
+        });
+    }
+
+    private void releaseCancels(SessionState session) {
+        session.pendingRequests.forEach(pending -> {
+            if (PendingRequests.isHeld(pending)) {
+                requests.releaseCancel(session, pending);
+            } else if (session.hasReplayedDay && SessionState.isMassCancelWithDigest(pending.request())) {
+                // The partitions that have it already treat it as after a new login.
+                state.getListener()
+                        .onRequest(session, pending.request(), session.pendingRequests.getFirstLoginNumber());
+            }
+        });
+    }
+
+    private boolean isRecovered(SessionState session, FixRequestInputDecoder pending) {
+        return session.usedClOrdIds
+                .select(pending.buffer(), ClOrdIds.getOffset(pending), state.getFormat())
+                .isRecovered();
+    }
+}
