@@ -1,6 +1,6 @@
 # Bug 86: A cancel that names a refused replace finds no order
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent tester of FIX.
 
@@ -8,11 +8,13 @@ Status: open.
 
 **Cause.** A replace with a Reject never reached the state machine. Past a session's limit, only the first 1,000 refused ClOrdIDs were kept.
 
-**Fix.** Both kinds of ClOrdID name their order without being used up, and the newest are kept instead of the first. Each order also
-keeps its latest, whatever other orders get. Beyond those, a cancel's OrderID finds the order.
+**Fix.** Both kinds of ClOrdID name their order without being used up, and a cancel's OrderID finds the order too. A session can send any number of them,
+so a first fix kept only the newest. The older ones now move to the output log, in blocks of about 1,600.
 
-**Test.** `CancelTargetTest`, in which `shouldCancelByARefusedClOrdIdThatManyOthersHaveSuperseded` is an expected failure.
+The state machine cannot read the disk. So it defers a request that names a ClOrdID which is neither used nor in memory, if its session has such blocks. The primary
+searches them and journals the result. The session's later requests wait behind that one, so the outcome is that of a later arrival.
 
-**Cost.** One more table entry for each order. One limit remains: without its OrderID, a cancel finds no order by a refused ClOrdID that a later
-refused one of the same order has superseded, once 1,000 more have been superseded. The guide of fbfc45e stated no limit. But a session can
-send any number of such IDs after it has used up its memory, so no bounded table can hold them all.
+**Test.** `CancelTargetTest` and `OldRefusedClOrdIdTest`.
+
+**Cost.** One more table entry for each order, and 16 bytes of disk for each old ID. Only in a session with over 2,600 superseded IDs: a request with an old
+or unknown OrigClOrdID delays the session's later requests by a read of those blocks, and the orders and replaces among them get busy.

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- What a FIX gateway journals and stores; see docs/fix-gateway.md. Message types 200 to 219. -->
+<!-- What a FIX gateway journals and stores; see docs/fix-gateway.md. Message types 200 to 229. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
   package="com.wakefield.wex.protocol.codec" id="20" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
@@ -140,6 +140,14 @@
     <field name="request" id="1" type="Request"/>
     <field name="firstLoginNumber" id="2" type="int32" description="As in OrderRequest."/>
     <field name="partition" id="3" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="FixLookupInput" id="220" sinceVersion="3"
+    description="What the output log has for the refused ClOrdID that a deferred input names.">
+    <field name="inputNumber" id="1" type="int64" description="Among the session's deferred inputs."/>
+    <field name="blockCount" id="2" type="int64" description="How many blocks of refused ClOrdIDs the session had."/>
+    <field name="firstOrderId" id="3" type="int64" description="0 if none of them has the ClOrdID."/>
+    <field name="session" id="4" type="int32"/>
   </sbe:message>
 
   <!-- The two stored messages cannot grow: their lengths determine the slots of the output log. -->

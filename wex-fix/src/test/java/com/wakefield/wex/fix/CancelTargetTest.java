@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix;
 
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,8 +49,12 @@ class CancelTargetTest {
     @ParameterizedTest
     @ValueSource(strings = {"41=replace-1299", "41=replace-100|37=1000", "41=replace-1100|37=1000"})
     void shouldCancelBehindManyReplacesPastTheLimit(String target) {
+        cancelBehindReplaces(1_300, target);
+    }
+
+    private void cancelBehindReplaces(int replaceCount, String target) {
         member.enterOrder("11=A");
-        for (int index = 0; index < 1_300; index++) {
+        for (int index = 0; index < replaceCount; index++) {
             member.sendOrder("35=G|41=A|11=replace-" + index);
             member.expectMessage(index < 9 ? "150=5" : "35=9|5002=104");
         }
@@ -66,9 +69,8 @@ class CancelTargetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 86, message = "5002=\"102\"")
     void shouldCancelByARefusedClOrdIdThatManyOthersHaveSuperseded() {
-        shouldCancelBehindManyReplacesPastTheLimit("41=replace-100");
+        cancelBehindReplaces(3_000, "41=replace-100");
     }
 
     @Test

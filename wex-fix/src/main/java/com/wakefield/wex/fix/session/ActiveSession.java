@@ -33,6 +33,7 @@ final class ActiveSession {
 
     private final SessionServer server;
     private final NativeLink link;
+    private final LookupRunner lookups;
     private final Timer gracePeriodTimer;
     private final Account account;
     private final ArrayDeque<LongConsumer> logonReplyActions = new ArrayDeque<>();
@@ -55,11 +56,15 @@ final class ActiveSession {
         this.account = account;
         this.configuredAccount = account;
         this.link = new NativeLink(server, account, this::stopDropCopyIfOverLimit);
+        this.lookups = new LookupRunner(server, account);
         this.gracePeriodTimer =
                 server.getLoop().createTimer(() -> server.getInputs().appendDisconnect(account.session()));
         this.nextInboundSeqNum = state == null ? 1 : state.getNextInboundSeqNum();
         this.cancelOnDisconnectMs = state == null ? CancelOnDisconnect.OFF : state.getCancelOnDisconnectMs();
         link.logIn();
+        if (state != null && state.hasDeferredInputs()) {
+            lookups.schedule();
+        }
         if (state == null || state.getGracePeriodStartNs() == 0) {
             journalLogoff();
         } else if (cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
@@ -73,6 +78,10 @@ final class ActiveSession {
 
     NativeLink getLink() {
         return link;
+    }
+
+    LookupRunner getLookups() {
+        return lookups;
     }
 
     /** Returns the protocol of the connection that is logged on, if there is one. */
@@ -223,6 +232,7 @@ final class ActiveSession {
 
     void close() {
         gracePeriodTimer.cancel();
+        lookups.close();
         link.close();
     }
 

@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.FixConfirmationInputEncoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputEncoder;
+import com.wakefield.wex.protocol.codec.FixLookupInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReplayedInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputEncoder;
@@ -132,6 +133,15 @@ final class InputWriter {
 
     void appendReplayed(int session, int partition) {
         startInput(new FixReplayedInputEncoder(), null).session(session).partition(partition);
+        appendInput(buffer);
+    }
+
+    void appendLookup(int session, long inputNumber, long blockCount, long firstOrderId) {
+        startInput(new FixLookupInputEncoder(), null)
+                .session(session)
+                .inputNumber(inputNumber)
+                .blockCount(blockCount)
+                .firstOrderId(firstOrderId);
         appendInput(buffer);
     }
 

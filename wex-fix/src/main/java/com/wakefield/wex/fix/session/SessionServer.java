@@ -210,6 +210,14 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
+    public void onDeferredInput(SessionState session) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.getLookups().schedule();
+        }
+    }
+
+    @Override
     public void onBusyReply() {
         counters.busyCount++;
     }

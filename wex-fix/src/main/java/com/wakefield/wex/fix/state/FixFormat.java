@@ -16,7 +16,7 @@ public enum FixFormat {
     /**
      * Copies an event when the drop copy's own login reports it, repeats every unconfirmed report after a reset,
      * numbers rejects from the time, cancels one side, finds an order by its OrderID or a refused ClOrdID, keeps the
-     * final state of old orders, and forwards the digests of ClOrdIDs.
+     * final state of old orders, forwards the digests of ClOrdIDs, and holds cancels until the first replay.
      */
     V4(4);
 

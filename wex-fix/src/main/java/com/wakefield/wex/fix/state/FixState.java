@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.FixConfirmationInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputDecoder;
+import com.wakefield.wex.protocol.codec.FixLookupInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReplayedInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
@@ -64,6 +65,9 @@ public final class FixState implements StateMachine {
         /** {@code partition} has become one of {@link SessionState#getReplayedPartitions}. */
         default void onPartitionReplayed(SessionState session, int partition) {}
 
+        /** {@code session} has deferred an input until a {@link RefusedClOrdIdSearch}. */
+        default void onDeferredInput(SessionState session) {}
+
         /** A request has been answered with busy. */
         default void onBusyReply() {}
 
@@ -84,6 +88,7 @@ public final class FixState implements StateMachine {
     private final RequestProcessor requests = new RequestProcessor(this, outbox);
     private final ReportProcessor reports = new ReportProcessor(this, outbox, requests);
     private final HeldCancelProcessor heldCancels = new HeldCancelProcessor(this, requests);
+    private final LookupProcessor lookups = new LookupProcessor(this, requests);
     private final InputHandler inputHandler = this::onInput;
     private final Frame inputFrame = new Frame();
     private final Frame payloadFrame = new Frame();
@@ -221,15 +226,21 @@ public final class FixState implements StateMachine {
 
     private void dispatchInput(long timestampNs, Frame input) {
         switch (input.getType()) {
-            case FixRequestInputDecoder.TEMPLATE_ID ->
-                requests.onRequest(selectSession(input.decode(requestInput).session()), requestInput);
+            case FixRequestInputDecoder.TEMPLATE_ID -> onRequestInput(input);
             case FixReportInputDecoder.TEMPLATE_ID ->
                 onReport(
                         input.decode(reportInput).session(),
                         wrapPayload(input, reportInput).decode(report));
             case FixAliasInputDecoder.TEMPLATE_ID -> {
                 FixAliasInputDecoder alias = input.decode(new FixAliasInputDecoder());
-                requests.onAlias(selectSession(alias.session()), alias);
+                SessionState session = selectSession(alias.session());
+                if (!lookups.tryDefer(session, input)) {
+                    requests.onAlias(session, alias);
+                }
+            }
+            case FixLookupInputDecoder.TEMPLATE_ID -> {
+                FixLookupInputDecoder result = input.decode(new FixLookupInputDecoder());
+                lookups.onLookup(selectSession(result.session()), result);
             }
             case FixSessionInputDecoder.TEMPLATE_ID -> onSessionInput(input);
             case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
@@ -269,6 +280,15 @@ public final class FixState implements StateMachine {
                 onUpgrade(getJournalFormat(
                         input.decode(new FixUpgradeInputDecoder()).formatVersion()));
             default -> throw input.createUnexpectedTypeException();
+        }
+    }
+
+    private void onRequestInput(Frame input) {
+        SessionState session = selectSession(input.decode(requestInput).session());
+        listener.onRequestInput();
+        session.nextInboundSeqNum = requestInput.msgSeqNum() + 1;
+        if (!lookups.tryDefer(session, input)) {
+            requests.onRequest(session, requestInput);
         }
     }
 

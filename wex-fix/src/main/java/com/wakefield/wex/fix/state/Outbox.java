@@ -85,6 +85,12 @@ final class Outbox {
         return index;
     }
 
+    /** Appends a record that holds no messages to the output log, and returns its position. */
+    long appendBlock(UnsafeBuffer block) {
+        entryChecksum.update(block.byteArray());
+        return requireNonNull(output).append(block, 0, block.capacity());
+    }
+
     /** Returns the message's index in the session's store. */
     long send(SessionState session, Frame sentMessage) {
         long index = session.getMessageStore().append(sentMessage, timestampNs, requireNonNull(output), entryChecksum);

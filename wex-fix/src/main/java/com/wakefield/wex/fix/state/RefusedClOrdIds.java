@@ -4,12 +4,19 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The newest ClOrdIDs of requests that named an order and were refused without using the ID up. A cancel can follow
- * such a request without waiting for its answer. Each order keeps its latest, and the superseded ones share a limit.
+ * The ClOrdIDs of requests that named an order and were refused without using the ID up. A session can send any number
+ * of them. Memory holds each order's latest and the newest superseded ones. The others are in blocks of the output log,
+ * oldest first, each as its fingerprint and its first order ID.
  */
 final class RefusedClOrdIds {
+    static final int ORDER_ID_OFFSET = Long.BYTES;
+    static final int ENTRY_LENGTH = 2 * Long.BYTES;
+    static final int ENTRIES_PER_BLOCK = MessageStore.BLOCK_LENGTH / ENTRY_LENGTH;
+
+    private final PagedLongArray blockPositions;
     private final LongTable firstOrderIdsByFingerprint;
     private final LongTable latestFingerprintsByFirstOrderId;
 
@@ -22,10 +29,11 @@ final class RefusedClOrdIds {
         firstOrderIdsByFingerprint = LongTable.createMap(arena, hashSeed);
         latestFingerprintsByFirstOrderId = LongTable.createMap(arena, hashSeed);
         fingerprints = new PagedLongArray(arena, hashSeed);
+        blockPositions = new PagedLongArray(arena, hashSeed);
     }
 
-    /** Adds the ClOrdID at {@code offset}. Past {@code maxCount} superseded IDs, it removes the oldest. */
-    void add(DirectBuffer buffer, int offset, long firstOrderId, int maxCount) {
+    /** Adds the ClOrdID at {@code offset}. At least {@code minCount} superseded IDs stay in memory. */
+    void add(DirectBuffer buffer, int offset, long firstOrderId, int minCount, Outbox outbox) {
         long fingerprint = FingerprintSet.computeFingerprint(buffer, offset);
         long superseded = latestFingerprintsByFirstOrderId.get(firstOrderId);
         if (superseded != 0 && superseded != fingerprint) {
@@ -33,14 +41,20 @@ final class RefusedClOrdIds {
         }
         latestFingerprintsByFirstOrderId.put(firstOrderId, fingerprint);
         firstOrderIdsByFingerprint.put(fingerprint, firstOrderId);
-        if (fingerprints.getLength() - oldestIndex > maxCount) {
-            removeUnlessLatest(fingerprints.get(oldestIndex));
-            fingerprints.freePages(PagedLongArray.getPageStart(oldestIndex), oldestIndex + 1);
-            oldestIndex++;
+        if (fingerprints.getLength() - oldestIndex >= (long) minCount + ENTRIES_PER_BLOCK) {
+            blockPositions.append(outbox.appendBlock(removeOldestBlock()));
         }
     }
 
-    /** Returns the order that the ClOrdID at {@code offset} names, or 0. */
+    long getBlockCount() {
+        return blockPositions.getLength();
+    }
+
+    long getBlockPosition(long blockIndex) {
+        return blockPositions.get(blockIndex);
+    }
+
+    /** Returns the order that the ClOrdID at {@code offset} names, or 0 if memory lacks it. */
     long findFirstOrderId(DirectBuffer buffer, int offset) {
         return firstOrderIdsByFingerprint.get(FingerprintSet.computeFingerprint(buffer, offset));
     }
@@ -50,6 +64,7 @@ final class RefusedClOrdIds {
         latestFingerprintsByFirstOrderId.writeTo(output);
         fingerprints.writeTo(output);
         output.writeLong(oldestIndex);
+        blockPositions.writeTo(output);
     }
 
     void readFrom(DataInput input) throws IOException {
@@ -57,13 +72,23 @@ final class RefusedClOrdIds {
         latestFingerprintsByFirstOrderId.readFrom(input);
         fingerprints.readFrom(input);
         oldestIndex = input.readLong();
+        blockPositions.readFrom(input);
     }
 
-    /** A superseded ID may have been sent again since. */
-    private void removeUnlessLatest(long fingerprint) {
-        long firstOrderId = firstOrderIdsByFingerprint.get(fingerprint);
-        if (firstOrderId != 0 && latestFingerprintsByFirstOrderId.get(firstOrderId) != fingerprint) {
-            firstOrderIdsByFingerprint.remove(fingerprint);
+    /** A superseded ID may have been sent again since. If it stays in memory or has left it, its entry is 0. */
+    private UnsafeBuffer removeOldestBlock() {
+        UnsafeBuffer block = new UnsafeBuffer(new byte[MessageStore.BLOCK_LENGTH]);
+        for (int index = 0; index < ENTRIES_PER_BLOCK; index++) {
+            long fingerprint = fingerprints.get(oldestIndex + index);
+            long firstOrderId = firstOrderIdsByFingerprint.get(fingerprint);
+            if (firstOrderId != 0 && latestFingerprintsByFirstOrderId.get(firstOrderId) != fingerprint) {
+                firstOrderIdsByFingerprint.remove(fingerprint);
+                block.putLong(index * ENTRY_LENGTH, fingerprint);
+                block.putLong(index * ENTRY_LENGTH + ORDER_ID_OFFSET, firstOrderId);
+            }
         }
+        fingerprints.freePages(PagedLongArray.getPageStart(oldestIndex), oldestIndex + ENTRIES_PER_BLOCK);
+        oldestIndex += ENTRIES_PER_BLOCK;
+        return block;
     }
 }

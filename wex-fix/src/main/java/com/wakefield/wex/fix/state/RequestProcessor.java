@@ -30,7 +30,7 @@ final class RequestProcessor {
     private static final short NO_REASON = 0;
     private static final int NO_TAG = 0;
 
-    // The IDs that a session has not used up can still name orders, up to this fraction of its used ones.
+    // The IDs that a session has not used up stay in memory up to this fraction of its used ones.
     private static final int UNRECORDED_ALIAS_DIVISOR = 20;
     private static final int MIN_UNRECORDED_ALIAS_LIMIT = 1_000;
 
@@ -50,8 +50,6 @@ final class RequestProcessor {
     }
 
     void onRequest(SessionState session, FixRequestInputDecoder input) {
-        state.getListener().onRequestInput();
-        session.nextInboundSeqNum = input.msgSeqNum() + 1;
         if (input.msgType() == FIX44MsgTypes.OrderStatusRequest) {
             onStatusRequest(session, input);
             return;
@@ -301,9 +299,10 @@ final class RequestProcessor {
         return isAllowed ? selectClOrdId(session, input).createKey() : ClOrdIdSet.NO_KEY;
     }
 
-    private static void addRefusedClOrdId(SessionState session, DirectBuffer buffer, int offset, Order order) {
+    void addRefusedClOrdId(SessionState session, DirectBuffer buffer, int offset, Order order) {
         if (order.read().firstOrderId() != 0) {
-            session.refusedClOrdIds.add(buffer, offset, order.read().firstOrderId(), getUnrecordedAliasLimit(session));
+            session.refusedClOrdIds.add(
+                    buffer, offset, order.read().firstOrderId(), getUnrecordedAliasLimit(session), outbox);
         }
     }
 

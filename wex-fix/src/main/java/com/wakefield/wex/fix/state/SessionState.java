@@ -25,6 +25,7 @@ public final class SessionState {
     final EventIndex events;
     final SideCancels sideCancels;
     final UnsentCancels unsentCancels = new UnsentCancels();
+    final DeferredInputs deferredInputs = new DeferredInputs();
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
     /** Up to where a drop copy reads reports that it has already sent, after a recovery or an upgrade. */
@@ -125,7 +126,11 @@ public final class SessionState {
     }
 
     public int getPendingRequestCount() {
-        return pendingRequests.size();
+        return pendingRequests.size() + deferredInputs.size();
+    }
+
+    public boolean hasDeferredInputs() {
+        return deferredInputs.size() > 0;
     }
 
     public boolean isPending(long requestId) {
@@ -231,6 +236,7 @@ public final class SessionState {
         events.writeTo(output);
         sideCancels.writeTo(output);
         unsentCancels.writeTo(output);
+        deferredInputs.writeTo(output);
         output.writeInt(missedNews.size());
         for (String text : missedNews) {
             output.writeUTF(text);
@@ -267,6 +273,7 @@ public final class SessionState {
         events.readFrom(input);
         sideCancels.readFrom(input);
         unsentCancels.readFrom(input);
+        deferredInputs.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             missedNews.add(input.readUTF());
         }
