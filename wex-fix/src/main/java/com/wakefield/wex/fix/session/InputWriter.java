@@ -36,6 +36,12 @@ final class InputWriter {
     /** A disk that is behind for longer has stalled. Input is then read again, so that the primary steps down. */
     private static final long MAX_DISK_WAIT_NS = MILLISECONDS.toNanos(100);
 
+    /**
+     * One save of a longer replay could fill the output log's backlog while a snapshot syncs that log, and the primary
+     * would step down.
+     */
+    private static final int MAX_UNAPPLIED_REPLAY_BYTES = 1 << 20;
+
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final Replica<FixState> replica;
@@ -46,6 +52,8 @@ final class InputWriter {
     private final ReportEncoder busyReport = new ReportEncoder();
     private final Frame busyReportFrame = new Frame().wrap(Frame.allocate(busyReport), 0);
     private int appendedCount;
+    private int replayBytes;
+    private long replayPausePosition = -1;
     private long diskDeadlineNs = NO_DEADLINE;
 
     InputWriter(Replica<FixState> replica) {
@@ -69,6 +77,20 @@ final class InputWriter {
         boolean isDiskBehind = replica.isDiskBacklogHalfFull();
         diskDeadlineNs = isDiskBehind ? Math.min(diskDeadlineNs, nowNs + MAX_DISK_WAIT_NS) : NO_DEADLINE;
         return getBacklogBytes() > MAX_BACKLOG_BYTES || (isDiskBehind && nowNs < diskDeadlineNs);
+    }
+
+    /** Returns whether links that are replaying must wait until the journal is applied. */
+    boolean isReplayPaused() {
+        return replica.getAppliedPosition() <= replayPausePosition;
+    }
+
+    /** Call this after appending a report of {@code length} bytes that precedes its link's login. */
+    void onReplayedReport(int length) {
+        replayBytes += length;
+        if (replayBytes >= MAX_UNAPPLIED_REPLAY_BYTES) {
+            replayBytes = 0;
+            replayPausePosition = replica.getEndPosition();
+        }
     }
 
     void appendStartDay(FixState.Day day, long hashSeed) {

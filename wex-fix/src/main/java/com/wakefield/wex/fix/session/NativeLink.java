@@ -94,6 +94,7 @@ final class NativeLink implements ConnectionHandler {
     private long connectNs;
     private int usedLoginNumber;
     private boolean loggedIn;
+    private boolean isLastReportReplayed;
 
     /** {@code reportListener} runs after each report is journaled, and may close the link. */
     NativeLink(SessionServer server, Account account, Runnable reportListener) {
@@ -315,7 +316,9 @@ final class NativeLink implements ConnectionHandler {
     private void onReport(Frame frame) {
         frame.decode(report);
         server.getInputs().appendReport(account.session(), frame);
-        if (report.reportSequence() != 0) {
+        isLastReportReplayed = report.reportSequence() != 0 && replayingPartitions.get(report.partition());
+        if (isLastReportReplayed) {
+            server.getInputs().onReplayedReport(frame.getLength());
             advanceReplay(report.partition(), report.reportSequence());
         }
         reportListener.run();
@@ -366,6 +369,7 @@ final class NativeLink implements ConnectionHandler {
 
     private boolean hasCapacity() {
         return server.getInputs().getBacklogBytes() <= maxBacklogBytes
+                && !(isLastReportReplayed && server.getInputs().isReplayPaused())
                 && !server.getInputs().isJournalFull(server.getLoop().getNowNs());
     }
 
