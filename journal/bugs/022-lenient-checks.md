@@ -1,6 +1,6 @@
 # Bug 22: checks are weaker than the promises
 
-Status: open.
+Status: fixed.
 
 **Found by.** The [fourth review](../check-reviews.md#fourth-review) of changed checks.
 
@@ -14,7 +14,7 @@ judged late.
 **Fix.** FIX orders are timed to the millisecond, and `SyncedOverloadTest` covers synced journals. `RecoverPartitionIT` allows ten attempts,
 and `OrderIT` again compares a drop copy's `BUSY` reports.
 
-On loopback, the allowance for transit is 5 ms plus the generator's own longest lag in the previous second. That lag shows a crowded host,
+The allowance for transit is 5 ms. A later order is no violation if the generator's own longest lag in the previous second covers it. That lag shows a crowded host,
 whose pauses a link can take for distance. A bound from the answers' times was rejected, because it would excuse the waits that the check
 must find. These single runs were on three CPUs that other clusters shared, and count orders by their delay above the fastest:
 
@@ -33,10 +33,25 @@ detect a missing warm-up: with `warm_up = false`, 9 of 11 first orders were acce
 `wex chaos` has stalling subscribers. Their histories record the injected outages, which cancel only the deadlines that they interrupt.
 Histories also record stale marks, and `wex check` requires an update or a mark within two seconds of an event, as the simulator does.
 
-**Still open.** For a cluster that is not on loopback, the default stays 250 ms. Only the kernel's timestamps of acknowledged segments could
-tell the network's delay from a wait; reading them needs native calls in the generator, which was not built.
+**Excuses without a bound.** The [sixth review](../check-reviews.md#sixth-review) found three excuses that still ended in `Result: clean`: any pause of the
+subscribers' thread, a generator's lag of up to 250 ms, and a default transit of 250 ms off loopback. Each shows only that the exchange may be innocent. So the
+check has a third result, `INCONCLUSIVE`, with exit status 3, which `wex chaos` passes on.
 
-**Test.** `FeedPromisesTest`, `ChaosIT`, `CheckAllowanceIT`, `FirstOrderIT`, `SequencingDelayTest.shouldTimeAFixOrderToTheMillisecond` and
-`shouldAllowAsLongAsTheClientItselfWasPausedOnlyForASecond`. `SenderSettingsTest` is expected to fail.
+| Case | Result |
+|---|---|
+| A feed limit is met only without the thread's pauses | Inconclusive. Release fbfc45e called it a violation |
+| An order is over 10 ms late, within the lag or, off loopback, a retransmission | Counted under `Not checked:`, with the longest delay. Inconclusive above 100 orders and 1% |
+| An order cannot be timed, behind a backlog or a disconnection | Counted under `Not checked:`. It was skipped silently |
 
-**Cost.** None.
+A few such orders do not fail a check, because fbfc45e passes them and promises that `Not checked:` fails nothing. Four runs of 24,000 to 298,000 requests on four
+oversubscribed CPUs had none, and 0.5 to 0.8 s of subscribers' pauses that made no book late.
+
+The 250 ms are not derived from a measurement, because none that the generator has can judge one order. An answer's or a ping's round trip includes the
+gateway's own wait, which is what the check must find. The host's retransmission counter names no connection, and misses a queue in the network.
+Only the kernel's timestamps of acknowledged segments could, which needs native calls. So they now only separate a violation from an undecided order.
+
+**Test.** `FeedPromisesTest` (`shouldGiveNoVerdict...`), `ChaosIT`, `CheckAllowanceIT`, `FirstOrderIT`, `SenderSettingsTest`, and in `SequencingDelayTest`:
+`shouldTimeAFixOrderToTheMillisecond`, `shouldNotPassManyLateOrdersBecauseTheGeneratorLags` and `shouldCountAnOrderThatARetransmissionMayExplain`.
+
+**Cost.** A run on a crowded host, or on a network that delays over 1% of the orders by 10 ms, can exit with 3 where it passed. `--max-transit-ms 250` gives the
+released limit. `ChaosIT` accepts that status, as it accepted those runs before.

@@ -1,10 +1,16 @@
 package com.wakefield.wex.checker;
 
+import static java.util.function.Predicate.not;
+
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.digest.HistoryDigest;
+import com.wakefield.wex.checker.digest.OrderTiming;
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.History;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -31,10 +37,11 @@ public final class Checker {
         Findings findings = new Findings();
         digest.histories().forEach(history -> findings.addViolations(history.violations()));
         findings.addOmission(
-                "milliseconds in which subscribers' threads did not run, which the feeds' limits do not count",
+                "milliseconds in which subscribers' threads did not run",
                 TimeUnit.NANOSECONDS.toMillis(digest.histories().stream()
                         .mapToLong(HistoryDigest::pausedNs)
                         .sum()));
+        addUnjudgedOrders(digest, findings);
         DigestComparison comparison = new DigestComparison(digest, findings);
         comparison.compareReceivers();
         if (!digest.journals().isEmpty()) {
@@ -47,7 +54,12 @@ public final class Checker {
                     remote.histories().size());
             EventReplay.checkEvents(histories, digest.histories(), executor, findings);
         }
-        return new CheckResult(digest, findings.getViolations(), findings.getOmissions());
+        List<Violations> cases = findings.getViolations();
+        return new CheckResult(
+                digest,
+                cases.stream().filter(not(Violations::undecided)).toList(),
+                cases.stream().filter(Violations::undecided).toList(),
+                findings.getOmissions());
     }
 
     /** Digests local data only. The journals' replays also check the feeds of the histories in {@code remote}. */
@@ -57,5 +69,24 @@ public final class Checker {
         List<HistoryDigest> allHistories =
                 remote.merge(new Digest(historyDigests, List.of())).histories();
         return new Digest(historyDigests, JournalDigester.computeDigests(journals, allHistories, executor));
+    }
+
+    private static void addUnjudgedOrders(Digest digest, Findings findings) {
+        OrderTiming timing = digest.histories().stream()
+                .map(HistoryDigest::orderTiming)
+                .reduce(OrderTiming.NONE, OrderTiming::merge);
+        findings.addOmission(
+                "send times of orders that were behind a backlog or a disconnection", timing.untimedCount());
+        String description = String.format(
+                Locale.ROOT,
+                "orders, of %,d, that took up to %,d us, which the generator's lag or a retransmission may explain",
+                timing.timedCount(),
+                TimeUnit.NANOSECONDS.toMicros(timing.maxUndecidedDelayNs()));
+        if (timing.preventsVerdict()) {
+            findings.addViolations(
+                    List.of(new Violations(Promise.QUEUE_LIMIT, timing.undecidedCount(), List.of(description), true)));
+        } else {
+            findings.addOmission(description, timing.undecidedCount());
+        }
     }
 }

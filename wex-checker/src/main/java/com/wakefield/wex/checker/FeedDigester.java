@@ -38,8 +38,13 @@ final class FeedDigester implements HistoryListener {
     private final Queue<Deadline> deadlines = new PriorityQueue<>(Comparator.comparingLong(Deadline::deadlineNs));
     private long bookCount;
 
-    /** The total time for which the recording thread did not run. No limit counts it. */
+    /**
+     * The total time for which the recording thread did not run. A limit that is missed only if it counts that time is
+     * undecided.
+     */
     private long pausedNs;
+
+    private long lastPauseEndNs = Long.MIN_VALUE;
 
     FeedDigester(Findings findings) {
         this.findings = findings;
@@ -101,9 +106,10 @@ final class FeedDigester implements HistoryListener {
     public void onRecorderPaused(long durationNs, long timeNs) {
         expireDeadlines(timeNs - durationNs);
         pausedNs += durationNs;
+        lastPauseEndNs = timeNs;
         List<Deadline> pendingDeadlines = List.copyOf(deadlines);
         deadlines.clear();
-        pendingDeadlines.forEach(deadline -> deadlines.add(deadline.addDelay(durationNs)));
+        pendingDeadlines.forEach(deadline -> postponeDeadline(deadline, durationNs));
     }
 
     @Override
@@ -156,25 +162,61 @@ final class FeedDigester implements HistoryListener {
     /** Call this before the book, its stale mark or {@code subscriber.reading} changes. */
     private void endCurrentPeriod(Subscriber subscriber, Subscription subscription, long timeNs) {
         long limitNs = STALE_MARK_LIMIT_FACTOR * (CATCH_UP_LIMIT_NS + subscriber.allowanceNs);
-        long endNs = timeNs - limitNs - (pausedNs - subscription.pausedNsAtChange);
-        if (subscription.current && subscriber.reading && endNs > subscription.changeTimeNs) {
-            subscription.feed.addCurrentPeriod(
-                    new CurrentPeriod(subscriber.id, subscription.symbolSequence, subscription.changeTimeNs, endNs));
+        long pauseNs = pausedNs - subscription.pausedNsAtChange;
+        addCurrentPeriod(subscriber, subscription, timeNs - limitNs - pauseNs, false);
+        if (pauseNs > 0) {
+            addCurrentPeriod(subscriber, subscription, timeNs - limitNs, true);
         }
         subscription.changeTimeNs = timeNs;
         subscription.pausedNsAtChange = pausedNs;
     }
 
+    private static void addCurrentPeriod(
+            Subscriber subscriber, Subscription subscription, long endNs, boolean includesPause) {
+        if (subscription.current && subscriber.reading && endNs > subscription.changeTimeNs) {
+            subscription.feed.addCurrentPeriod(new CurrentPeriod(
+                    subscriber.id, subscription.symbolSequence, subscription.changeTimeNs, endNs, includesPause));
+        }
+    }
+
+    /** Load can ease during a pause, and is then recorded after it. */
     private void addDeadline(Subscriber subscriber, long startNs) {
-        deadlines.add(new Deadline(
-                subscriber, subscriber.stopCount, startNs, startNs + CATCH_UP_LIMIT_NS + subscriber.allowanceNs));
+        long deadlineNs = startNs + CATCH_UP_LIMIT_NS + subscriber.allowanceNs;
+        Deadline deadline =
+                new Deadline(subscriber, subscriber.stopCount, startNs, deadlineNs, DeadlineKind.UNINTERRUPTED);
+        if (startNs < lastPauseEndNs) {
+            postponeDeadline(deadline, lastPauseEndNs - startNs);
+        } else {
+            deadlines.add(deadline);
+        }
+        if (deadlineNs < lastPauseEndNs) {
+            findings.addViolation(
+                    Promise.FEED_CATCH_UP,
+                    "the thread of subscriber " + subscriber.id
+                            + " did not run from when load eased until its deadline",
+                    true);
+        }
+    }
+
+    /** Queues {@code deadline} for after a pause of {@code delayNs}. Its first time remains as a second deadline. */
+    private void postponeDeadline(Deadline deadline, long delayNs) {
+        if (deadline.kind() != DeadlineKind.POSTPONED) {
+            deadlines.add(deadline.createCopy(DeadlineKind.ORIGINAL, 0));
+        }
+        if (deadline.kind() != DeadlineKind.ORIGINAL) {
+            deadlines.add(deadline.createCopy(DeadlineKind.POSTPONED, delayNs));
+        }
     }
 
     private void expireDeadlines(long timeNs) {
         while (!deadlines.isEmpty() && deadlines.element().deadlineNs() < timeNs) {
             Deadline deadline = deadlines.remove();
             if (deadline.stopCount() == deadline.subscriber().stopCount) {
-                deadline.subscriber().recordCatchUps(deadline.startNs(), deadline.deadlineNs() - deadline.startNs());
+                deadline.subscriber()
+                        .recordCatchUps(
+                                deadline.startNs(),
+                                deadline.deadlineNs() - deadline.startNs(),
+                                deadline.kind() == DeadlineKind.ORIGINAL);
             }
         }
     }
@@ -195,10 +237,17 @@ final class FeedDigester implements HistoryListener {
                 + symbolSequence;
     }
 
+    /** A pause of the recording thread splits an uninterrupted deadline into one of each other kind. */
+    private enum DeadlineKind {
+        UNINTERRUPTED,
+        ORIGINAL,
+        POSTPONED
+    }
+
     /** A catch-up deadline. It lapses if the subscriber stops reading, which changes its {@code stopCount}. */
-    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs) {
-        Deadline addDelay(long delayNs) {
-            return new Deadline(subscriber, stopCount, startNs, deadlineNs + delayNs);
+    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs, DeadlineKind kind) {
+        Deadline createCopy(DeadlineKind newKind, long delayNs) {
+            return new Deadline(subscriber, stopCount, startNs, deadlineNs + delayNs, newKind);
         }
     }
 
@@ -215,11 +264,11 @@ final class FeedDigester implements HistoryListener {
             this.id = id;
         }
 
-        void recordCatchUps(long startNs, long limitNs) {
+        void recordCatchUps(long startNs, long limitNs, boolean includesPause) {
             for (Subscription subscription : subscriptions.values()) {
                 if (subscription.startNs <= startNs) {
                     subscription.unfinishedCatchUps.add(
-                            CatchUp.createUnfinished(id, subscription.symbolSequence, startNs, limitNs));
+                            CatchUp.createUnfinished(id, subscription.symbolSequence, startNs, limitNs, includesPause));
                 }
             }
         }
@@ -251,13 +300,15 @@ final class FeedDigester implements HistoryListener {
         }
     }
 
-    private record CatchUpKey(long symbolSequence, long startNs, long limitNs) {}
+    private record CatchUpKey(long symbolSequence, long startNs, long limitNs, boolean includesPause) {}
+
+    private record PeriodKey(long symbolSequence, boolean includesPause) {}
 
     private static final class SymbolFeed {
         final long symbol;
         final Int2ObjectHashMap<Long2LongHashMap> digestsByDepth = new Int2ObjectHashMap<>();
         final Map<CatchUpKey, CatchUp> catchUps = new LinkedHashMap<>();
-        final Map<Long, Deque<CurrentPeriod>> currentPeriodsBySequence = new LinkedHashMap<>();
+        final Map<PeriodKey, Deque<CurrentPeriod>> currentPeriodsByKey = new LinkedHashMap<>();
 
         SymbolFeed(long symbol) {
             this.symbol = symbol;
@@ -265,7 +316,8 @@ final class FeedDigester implements HistoryListener {
 
         /** Of the catch-ups with the same book and deadline, keeps the latest end and the oldest next book. */
         void addCatchUp(CatchUp catchUp) {
-            CatchUpKey key = new CatchUpKey(catchUp.symbolSequence(), catchUp.startNs(), catchUp.limitNs());
+            CatchUpKey key = new CatchUpKey(
+                    catchUp.symbolSequence(), catchUp.startNs(), catchUp.limitNs(), catchUp.includesPause());
             catchUps.merge(key, catchUp, (first, second) -> {
                 CatchUp latest = first.endNs() >= second.endNs() ? first : second;
                 return latest.withEnd(latest.endNs(), Math.min(first.nextSequence(), second.nextSequence()));
@@ -274,8 +326,8 @@ final class FeedDigester implements HistoryListener {
 
         /** Merges {@code period} with the previous one of its book if they overlap. */
         void addCurrentPeriod(CurrentPeriod period) {
-            Deque<CurrentPeriod> periods =
-                    currentPeriodsBySequence.computeIfAbsent(period.symbolSequence(), unused -> new ArrayDeque<>(1));
+            Deque<CurrentPeriod> periods = currentPeriodsByKey.computeIfAbsent(
+                    new PeriodKey(period.symbolSequence(), period.includesPause()), unused -> new ArrayDeque<>(1));
             CurrentPeriod last = periods.peekLast();
             CurrentPeriod other = last != null && last.startNs() <= period.endNs() && period.startNs() <= last.endNs()
                     ? periods.removeLast()
@@ -285,7 +337,8 @@ final class FeedDigester implements HistoryListener {
                     later.subscriber(),
                     later.symbolSequence(),
                     Math.min(other.startNs(), period.startNs()),
-                    later.endNs()));
+                    later.endNs(),
+                    period.includesPause()));
         }
 
         FeedDigest buildDigest(int groupSize) {
@@ -308,9 +361,7 @@ final class FeedDigester implements HistoryListener {
                     symbol,
                     groups,
                     List.copyOf(catchUps.values()),
-                    currentPeriodsBySequence.values().stream()
-                            .flatMap(Deque::stream)
-                            .toList());
+                    currentPeriodsByKey.values().stream().flatMap(Deque::stream).toList());
         }
     }
 }

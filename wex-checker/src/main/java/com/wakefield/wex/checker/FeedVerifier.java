@@ -100,7 +100,11 @@ final class FeedVerifier {
             if (catchUp.endNs() <= outages.computeDeadlineNs(catchUp)) {
                 // The next book met a postponed deadline, so it must have every event from before the start.
                 catchUps.add(CatchUp.createUnfinished(
-                        catchUp.subscriber(), catchUp.nextSequence(), catchUp.startNs(), catchUp.limitNs()));
+                        catchUp.subscriber(),
+                        catchUp.nextSequence(),
+                        catchUp.startNs(),
+                        catchUp.limitNs(),
+                        catchUp.includesPause()));
             } else {
                 findings.addViolation(
                         Promise.FEED_CATCH_UP,
@@ -108,7 +112,8 @@ final class FeedVerifier {
                                 + " at symbolSequence " + catchUp.symbolSequence()
                                 + " at its deadline; the next event was "
                                 + TimeUnit.NANOSECONDS.toMillis(catchUp.startNs() - timestampNs)
-                                + " ms old when load eased or reading resumed");
+                                + " ms old when load eased or reading resumed",
+                        catchUp.includesPause());
             }
         }
     }
@@ -122,7 +127,8 @@ final class FeedVerifier {
                         "subscriber " + period.subscriber() + " showed " + Symbols.decode(book.getSymbol())
                                 + " at symbolSequence " + period.symbolSequence() + " as current for "
                                 + TimeUnit.NANOSECONDS.toMillis(period.endNs() - timestampNs)
-                                + " ms past the deadline of the next event");
+                                + " ms past the deadline of the next event",
+                        period.includesPause());
             }
         }
     }

@@ -55,6 +55,7 @@ final class HistoryDigester implements HistoryListener {
                 orders.reportCount,
                 feeds.getBookCount(),
                 feeds.getPausedNs(),
+                delays.getTiming(),
                 streamDigests,
                 feeds.buildDigests(),
                 orders.findings.getViolations());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.checker.digest.OrderTiming;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.HistoryListener;
@@ -42,15 +43,24 @@ final class SequencingDelayChecker implements HistoryListener {
     private final Long2LongHashMap offsetsByPartition = new Long2LongHashMap(Long.MAX_VALUE);
 
     private Flush nextFlush = new Flush();
+    private long retransmissionDelayNs;
+    private long timedCount;
+    private long undecidedCount;
+    private long maxUndecidedDelayNs;
+    private long untimedCount;
 
     /**
      * The flushes of the last {@link #LAG_WINDOW_NS} whose lag no later one has reached, so the first has the highest.
      */
     private final ArrayDeque<Flush> laggingFlushes = new ArrayDeque<>();
 
-    /** The limits of {@link HistoryListener#onFlush}. The deadline is infinite until that record. */
+    /** The limits of {@link HistoryListener#onFlush}. The deadlines are infinite until that record. */
     private static final class Flush {
         long deadlineNs = Long.MAX_VALUE;
+
+        /** An order between the two deadlines may have been delayed outside the exchange. */
+        long extendedDeadlineNs = Long.MAX_VALUE;
+
         long timeNs;
         int maxBacklogCount;
         long earliestIntendedTimeNs = Long.MAX_VALUE;
@@ -74,6 +84,15 @@ final class SequencingDelayChecker implements HistoryListener {
         this.findings = findings;
     }
 
+    OrderTiming getTiming() {
+        return new OrderTiming(timedCount, undecidedCount, maxUndecidedDelayNs, untimedCount);
+    }
+
+    @Override
+    public void onRetransmissionDelay(long delayNs) {
+        retransmissionDelayNs = delayNs;
+    }
+
     @Override
     public void onRequest(int sessionNumber, RequestDecoder request, long timeNs) {
         Session session = getSession(sessionNumber);
@@ -87,7 +106,9 @@ final class SequencingDelayChecker implements HistoryListener {
     public void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
         nextFlush.timeNs = timeNs;
         long derivedTransitNs = Math.min(maxTransitNs + updateRecentLagNs(nextFlush), MAX_DERIVED_TRANSIT_NS);
-        nextFlush.deadlineNs = timeNs + Math.max(maxTransitNs, derivedTransitNs) + MAX_QUEUED_NS;
+        nextFlush.deadlineNs = timeNs + maxTransitNs + MAX_QUEUED_NS;
+        nextFlush.extendedDeadlineNs = Math.max(
+                nextFlush.deadlineNs, timeNs + Math.max(derivedTransitNs, retransmissionDelayNs) + MAX_QUEUED_NS);
         nextFlush.maxBacklogCount = maxBacklogCount;
         nextFlush = new Flush();
     }
@@ -115,15 +136,25 @@ final class SequencingDelayChecker implements HistoryListener {
         long resolutionNs = session.isFix ? FIX_RESOLUTION_NS : 0;
         long sequencingNs =
                 report.timestampNs() - resolutionNs - updateOffsetNs(request, report, timeNs + resolutionNs);
-        if (sequencingNs > request.flush.deadlineNs
-                && RequestTracker.isEffectOfOrderId(report.reportType())
-                && request.backlogCount <= request.flush.maxBacklogCount
-                && report.requestId() > session.lastInterruptedRequestId) {
+        if (!RequestTracker.isEffectOfOrderId(report.reportType())) {
+            return;
+        }
+        // An order that is answered before its flush is recorded was not late.
+        if ((request.flush != nextFlush && request.backlogCount > request.flush.maxBacklogCount)
+                || report.requestId() <= session.lastInterruptedRequestId) {
+            untimedCount++;
+            return;
+        }
+        timedCount++;
+        if (sequencingNs > request.flush.extendedDeadlineNs) {
             findings.addViolation(
                     Promise.QUEUE_LIMIT,
                     "request " + report.requestId() + " of session " + receivingSession + " was " + report.reportType()
                             + " at least " + NANOSECONDS.toMicros(sequencingNs - request.flush.timeNs)
                             + " us after it was sent");
+        } else if (sequencingNs > request.flush.deadlineNs) {
+            undecidedCount++;
+            maxUndecidedDelayNs = Math.max(maxUndecidedDelayNs, sequencingNs - request.flush.timeNs);
         }
     }
 

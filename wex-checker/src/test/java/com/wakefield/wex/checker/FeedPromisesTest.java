@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.protocol.codec.Side;
@@ -309,6 +310,44 @@ class FeedPromisesTest {
         receiveBook(3, digestAfterTrade, 9_000);
 
         assertBothChecksFind(isLate ? new Promise[] {Promise.FEED_CATCH_UP} : new Promise[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldGiveNoVerdictIfOnlyThePauseOfTheRecorderExcusesALateBook(boolean isLate) {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordRecorderPaused(200 * MILLISECOND_NS, 300 * MILLISECOND_NS);
+        writer.recordRecorderPaused(200 * MILLISECOND_NS, 600 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, isLate ? 1_011 : 1_010);
+
+        assertOnlyUndecided(isLate ? new Promise[] {Promise.FEED_CATCH_UP} : new Promise[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {900, 3_000})
+    void shouldGiveNoVerdictOnALateBookIfLoadEasedDuringAPauseOfTheRecorder(long pauseEndMs) {
+        writer.recordRecorderPaused((pauseEndMs - 5) * MILLISECOND_NS, pauseEndMs * MILLISECOND_NS);
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, pauseEndMs + 1_000);
+
+        assertOnlyUndecided(Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldGiveNoVerdictIfOnlyThePauseOfTheRecorderExcusesAMissingStaleMark() {
+        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
+        writer.recordRecorderPaused(3_000 * MILLISECOND_NS, 4_000 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 4_500);
+
+        assertOnlyUndecided(Promise.FEED_STALE_MARK);
+    }
+
+    private void assertOnlyUndecided(Promise... expected) {
+        assertBothChecksFind();
+        for (CheckResult result : List.of(run.checkWithJournals(), run.checkWithoutJournals())) {
+            assertThat(result.undecidedCases()).extracting(Violations::promise).containsExactly(expected);
+            assertThat(result.isClean()).isEqualTo(expected.length == 0);
+        }
     }
 
     private void receiveCurrentBook(int subscriber, long symbolSequence, long digest, long timeMs) {

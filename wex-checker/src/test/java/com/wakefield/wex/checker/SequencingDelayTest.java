@@ -66,6 +66,37 @@ class SequencingDelayTest {
                         "request 5 of session 1 was ACCEPTED at least 8000 us after it was sent");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 101})
+    void shouldNotPassManyLateOrdersBecauseTheGeneratorLags(int lateCount) {
+        for (int index = 0; index < lateCount; index++) {
+            ScriptedRun.Request order = run.sendOrder(BUYER, 2 + index, 100);
+            run.advanceMs(200);
+            processAfterMs(order, 100);
+        }
+
+        CheckResult result = run.checkWithJournals();
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.toString())
+                .contains("orders, of " + (lateCount + 1) + ", that took up to 100,000 us")
+                .endsWith(lateCount > 100 ? "Result: INCONCLUSIVE, 1 of 17 promises undecided" : "Result: clean");
+    }
+
+    @Test
+    void shouldCountAnOrderThatARetransmissionMayExplain() {
+        run.getWriter().recordRetransmissionDelay(MILLISECONDS.toNanos(250), run.getNowNs());
+        processAfterMs(run.sendOrder(BUYER, 2, 100), 7);
+        processAfterMs(run.sendOrder(BUYER, 3, 100), 8);
+        processAfterMs(run.sendOrder(BUYER, 4, 100), 255);
+        processAfterMs(run.sendOrder(BUYER, 5, 100), 256);
+
+        CheckResult result = run.checkWithJournals();
+        assertThat(result.omissions()).anyMatch(line -> line.matches("orders, of 5, that took up to 255,000 us.*: 2"));
+        assertThat(result.violations())
+                .flatExtracting(Violations::examples)
+                .containsExactly("request 5 of session 1 was ACCEPTED at least 256000 us after it was sent");
+    }
+
     @Test
     void shouldAllowAnOrderToWaitOutAStallOnceItIsSequenced() {
         ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
@@ -84,6 +115,8 @@ class SequencingDelayTest {
         processAfterMs(order, 1_000);
 
         assertThat(run.checkWithJournals().violations()).isEmpty();
+        assertThat(run.checkWithJournals().omissions())
+                .contains("send times of orders that were behind a backlog or a disconnection: 1");
     }
 
     @Test

@@ -11,22 +11,30 @@ class ChaosIT extends SystemTestBase {
 
     @Test
     void shouldKeepEveryPromiseUnderRandomFaults() {
-        assertThat(runWex(CHAOS + allocatePorts() + " --seconds 25 --faults 10"))
-                .containsPattern("Result: clean; \\d\\d+ faults");
+        assertThat(runWithoutViolation(CHAOS + allocatePorts() + " --seconds 25 --faults 10"))
+                .containsPattern("Result: (clean|INCONCLUSIVE); \\d\\d+ faults");
     }
 
     @Test
     void shouldKeepEveryPromiseWhileFixGatewaysFailOver() {
         String chaos = CHAOS.replace("--fix-shards 0", "--fix-shards 1 --fix-sessions 20");
 
-        assertThat(runWex(chaos + allocatePorts() + " --seconds 20 --scenario fix-failover"))
-                .contains("fix-gateway wipe-disk", "Result: clean; 6 faults");
+        assertThat(runWithoutViolation(chaos + allocatePorts() + " --seconds 20 --scenario fix-failover"))
+                .contains("fix-gateway wipe-disk")
+                .containsPattern("Result: (clean|INCONCLUSIVE); 6 faults");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"hot-symbol-failover", "lagging-subscribers", "retry-storm", "replica-set-kill"})
     void shouldKeepEveryPromiseInANamedScenario(String scenario) {
-        assertThat(runWex(CHAOS + allocatePorts() + " --seconds 10 --scenario " + scenario))
-                .containsPattern("Result: clean; [1-9] faults");
+        assertThat(runWithoutViolation(CHAOS + allocatePorts() + " --seconds 10 --scenario " + scenario))
+                .containsPattern("Result: (clean|INCONCLUSIVE); [1-9] faults");
+    }
+
+    /** A pause of this machine can leave a time limit undecided, which gives exit code 3. */
+    private String runWithoutViolation(String commandLine) {
+        WexProcess chaos = startWex(commandLine);
+        assertThat(chaos.waitForExit()).as(chaos::toString).isIn(0, 3);
+        return chaos.readOutput();
     }
 }

@@ -15,8 +15,10 @@ public record FeedDigest(
     /**
      * A subscriber showed one book as current from {@code startNs} until so long after {@code endNs} that any event or
      * outage from before {@code endNs} should have reached it.
+     *
+     * @param includesPause whether that counts a pause of the subscriber's thread, so that a miss is undecided
      */
-    public record CurrentPeriod(int subscriber, long symbolSequence, long startNs, long endNs) {}
+    public record CurrentPeriod(int subscriber, long symbolSequence, long startNs, long endNs, boolean includesPause) {}
 
     /**
      * Distinct books of one depth, with the sum of their digests.
@@ -32,18 +34,26 @@ public record FeedDigest(
      *
      * @param endNs when the subscriber received a newer book or began a temporary pause, or {@link #NONE}
      * @param nextSequence the symbol sequence of that newer book, or {@link #NONE}
+     * @param includesPause whether the limit counts a pause of the subscriber's thread, so that a miss is undecided
      */
     public record CatchUp(
-            int subscriber, long symbolSequence, long startNs, long limitNs, long endNs, long nextSequence) {
+            int subscriber,
+            long symbolSequence,
+            long startNs,
+            long limitNs,
+            long endNs,
+            long nextSequence,
+            boolean includesPause) {
         /** Greater than every time and symbol sequence. */
         public static final long NONE = Long.MAX_VALUE;
 
-        public static CatchUp createUnfinished(int subscriber, long symbolSequence, long startNs, long limitNs) {
-            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, NONE, NONE);
+        public static CatchUp createUnfinished(
+                int subscriber, long symbolSequence, long startNs, long limitNs, boolean includesPause) {
+            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, NONE, NONE, includesPause);
         }
 
         public CatchUp withEnd(long endNs, long nextSequence) {
-            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, endNs, nextSequence);
+            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, endNs, nextSequence, includesPause);
         }
     }
 }

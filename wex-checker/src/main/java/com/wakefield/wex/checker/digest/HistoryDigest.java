@@ -1,5 +1,7 @@
 package com.wakefield.wex.checker.digest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 
 /**
@@ -15,6 +17,12 @@ public record HistoryDigest(
         long reportCount,
         long bookCount,
         long pausedNs,
+        OrderTiming orderTiming,
         List<StreamDigest> streams,
         List<FeedDigest> feeds,
-        List<Violations> violations) {}
+        List<Violations> violations) {
+    /** {@code orderTiming} is missing from a digest file of the second release. */
+    public HistoryDigest {
+        orderTiming = requireNonNullElse(orderTiming, OrderTiming.NONE);
+    }
+}

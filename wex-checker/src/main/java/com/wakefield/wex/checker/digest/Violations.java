@@ -3,9 +3,17 @@ package com.wakefield.wex.checker.digest;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** How often a promise was broken, and the first few cases. */
-public record Violations(Promise promise, long count, List<String> examples) {
+/**
+ * How often a promise was broken, and the first few cases.
+ *
+ * @param undecided whether a delay outside the exchange may explain these cases
+ */
+public record Violations(Promise promise, long count, List<String> examples, boolean undecided) {
     private static final int MAX_EXAMPLE_COUNT = 5;
+
+    public Violations(Promise promise, long count, List<String> examples) {
+        this(promise, count, examples, false);
+    }
 
     public Violations merge(Violations later) {
         return new Violations(
@@ -15,6 +23,7 @@ public record Violations(Promise promise, long count, List<String> examples) {
                         ? examples
                         : Stream.concat(examples.stream(), later.examples.stream())
                                 .limit(MAX_EXAMPLE_COUNT)
-                                .toList());
+                                .toList(),
+                undecided);
     }
 }

@@ -67,12 +67,13 @@ final class HistoryFormat {
     static final byte STALE_MARK = 13;
     static final byte RECORDER_PAUSED = 14;
     static final byte INJECTED_OUTAGE = 15;
+    static final byte RETRANSMISSION_DELAY = 16;
 
     private HistoryFormat() {}
 
     /** Returns one codec for each record type, indexed by type. */
     static DeltaCodec[] createCodecs() {
-        DeltaCodec[] codecs = new DeltaCodec[INJECTED_OUTAGE + 1];
+        DeltaCodec[] codecs = new DeltaCodec[RETRANSMISSION_DELAY + 1];
         Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
         return codecs;
     }
@@ -99,7 +100,8 @@ final class HistoryFormat {
             case STREAM_OPENED -> BODY_OFFSET + StreamOpenedDecoder.BLOCK_LENGTH;
             case BOOK -> DIGEST_OFFSET + Long.BYTES;
             case FIX_MESSAGE -> SEQ_NUM_COUNT_OFFSET + Long.BYTES;
-            case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH, STALE_MARK, RECORDER_PAUSED -> BODY_OFFSET + Long.BYTES;
+            case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH, STALE_MARK, RECORDER_PAUSED, RETRANSMISSION_DELAY ->
+                BODY_OFFSET + Long.BYTES;
             default -> BODY_OFFSET;
         };
     }

@@ -13,6 +13,8 @@ public interface HistoryListener {
 
     default void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {}
 
+    default void onRetransmissionDelay(long delayNs) {}
+
     default void onSendInterrupted(int session) {}
 
     default void onReport(int receivingSession, ReportDecoder report, long timeNs) {}

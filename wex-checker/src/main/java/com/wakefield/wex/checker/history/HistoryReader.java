@@ -108,6 +108,8 @@ public final class HistoryReader implements AutoCloseable {
                 listener.onRecorderPaused(getField(HistoryFormat.BODY_OFFSET), timeNs);
             case HistoryFormat.INJECTED_OUTAGE -> listener.onInjectedOutage(timeNs);
             case HistoryFormat.FLUSH -> listener.onFlush(getField(HistoryFormat.BODY_OFFSET), client, timeNs);
+            case HistoryFormat.RETRANSMISSION_DELAY ->
+                listener.onRetransmissionDelay(getField(HistoryFormat.BODY_OFFSET));
             case HistoryFormat.SEND_INTERRUPTED -> listener.onSendInterrupted(client);
             default -> throw new IllegalStateException("history " + name + " has no current record");
         }

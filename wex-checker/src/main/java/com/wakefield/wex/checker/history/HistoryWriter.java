@@ -44,6 +44,12 @@ public final class HistoryWriter implements AutoCloseable {
         appendRecord(HistoryFormat.FLUSH, maxBacklogCount, timeNs);
     }
 
+    /** Records that the network may delay any later request by {@code delayNs}, unknown to the client. */
+    public void recordRetransmissionDelay(long delayNs, long timeNs) {
+        message.putLong(HistoryFormat.BODY_OFFSET, delayNs, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.RETRANSMISSION_DELAY, 0, timeNs);
+    }
+
     /** Records that the unanswered requests of {@code session} may reach a gateway at any later time. */
     public void recordSendInterrupted(int session, long timeNs) {
         appendRecord(HistoryFormat.SEND_INTERRUPTED, session, timeNs);

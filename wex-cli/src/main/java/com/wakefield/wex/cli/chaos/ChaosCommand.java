@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.chaos;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.wakefield.wex.cli.check.CheckCommand;
 import com.wakefield.wex.config.EnumNames;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -51,6 +52,7 @@ public final class ChaosCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         List<Fault> faults = new ArrayList<>();
         int runCount = 0;
+        boolean inconclusive = false;
         do {
             ChaosRun run = new ChaosRun(
                     scenario,
@@ -58,12 +60,15 @@ public final class ChaosCommand implements Callable<Integer> {
                     options.seed + runCount++,
                     output,
                     spec.commandLine().getErr());
-            faults.addAll(run.execute());
+            ChaosRun.Result result = run.execute();
+            faults.addAll(result.faults());
+            inconclusive |= result.inconclusive();
         } while (faults.size() < minFaultCount);
         faults.stream()
                 .collect(groupingBy(Fault::describeCategory, TreeMap::new, counting()))
                 .forEach((category, count) -> output.printf("%6d  %s%n", count, category));
-        output.println("Result: clean; " + faults.size() + " faults in " + runCount + " runs");
-        return 0;
+        output.println("Result: " + (inconclusive ? "INCONCLUSIVE" : "clean") + "; " + faults.size() + " faults in "
+                + runCount + " runs");
+        return inconclusive ? CheckCommand.INCONCLUSIVE_EXIT_CODE : 0;
     }
 }

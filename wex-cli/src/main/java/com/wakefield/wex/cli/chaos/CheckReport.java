@@ -1,11 +1,20 @@
 package com.wakefield.wex.cli.chaos;
 
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.cli.check.CheckCommand;
 import java.util.List;
 
-/** The verdict and the output of {@code wex check}. */
-record CheckReport(boolean clean, String text) {
+/** The exit code and the output of {@code wex check}. */
+record CheckReport(int exitCode, String text) {
     private static final String VIOLATION_PREFIX = "VIOLATED ";
+
+    boolean isClean() {
+        return exitCode == 0;
+    }
+
+    boolean isInconclusive() {
+        return exitCode == CheckCommand.INCONCLUSIVE_EXIT_CODE;
+    }
 
     /** Returns whether {@code promise}, and no other, was violated. */
     boolean violatesOnly(Promise promise) {

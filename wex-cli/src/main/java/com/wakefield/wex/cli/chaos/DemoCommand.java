@@ -82,7 +82,7 @@ public final class DemoCommand implements Callable<Integer> {
                 "Killed the primary " + oldPrimary.name() + " at the peak; " + newPrimary.name() + " took over.");
         output.println(summary);
         output.println(check.text());
-        return check.clean();
+        return check.isClean();
     }
 
     /** The trial's nodes have been stopped for the check, and could not have outlived this process anyway. */

@@ -108,7 +108,7 @@ final class Trial implements AutoCloseable {
                 .start();
         try (InputStream output = process.getInputStream()) {
             String text = new String(output.readAllBytes(), UTF_8).stripTrailing();
-            return new CheckReport(process.waitFor() == 0, text);
+            return new CheckReport(process.waitFor(), text);
         }
     }
 

@@ -131,8 +131,8 @@ public final class LoadOptions {
             names = "--max-transit-ms",
             paramLabel = "MS",
             description = "The network delay, above the lowest, that wex check allows an order besides its 5 ms "
-                    + "(default: " + SenderSettings.LOOPBACK_MAX_TRANSIT_MS + " on loopback, otherwise "
-                    + SenderSettings.REMOTE_MAX_TRANSIT_MS + ").")
+                    + "(default: " + SenderSettings.DEFAULT_MAX_TRANSIT_MS + "; off loopback, up to "
+                    + SenderSettings.REMOTE_RETRANSMISSION_DELAY_MS + " is undecided).")
     @Nullable
     Integer maxTransitMs;
 

@@ -113,6 +113,7 @@ final class Sender implements Runnable {
     public void run() {
         try (history;
                 loop) {
+            history.recordRetransmissionDelay(MILLISECONDS.toNanos(settings.retransmissionDelayMs()), loop.getNowNs());
             boolean idle = false;
             while (!stopped) {
                 long valueAtEnter = meter.enterCriticalSection();

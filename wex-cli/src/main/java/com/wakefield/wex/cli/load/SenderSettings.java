@@ -10,16 +10,22 @@ import java.util.List;
 
 /** How the sending threads of this process run. {@link LoadOptions} describes each value. */
 record SenderSettings(
-        int threadCount, boolean spin, int writeIntervalUs, int timeoutSeconds, int maxTransitMs, CpuPlan cpuPlan) {
+        int threadCount,
+        boolean spin,
+        int writeIntervalUs,
+        int timeoutSeconds,
+        int maxTransitMs,
+        int retransmissionDelayMs,
+        CpuPlan cpuPlan) {
 
     /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
     static final int REMOTE_WRITE_INTERVAL_US = 250;
 
-    /** Loopback delivers within the write, which leaves only the largest jitter margin of a gateway's link. */
-    static final int LOOPBACK_MAX_TRANSIT_MS = 5;
+    /** The largest jitter margin of a gateway's link. */
+    static final int DEFAULT_MAX_TRANSIT_MS = 5;
 
-    /** One TCP retransmission, which neither a client nor its gateway can tell from a wait. */
-    static final int REMOTE_MAX_TRANSIT_MS = 250;
+    /** One TCP retransmission, which neither a client nor its gateway can tell from a wait. Loopback needs none. */
+    static final int REMOTE_RETRANSMISSION_DELAY_MS = 250;
 
     private static final double TARGET_THREAD_UTILIZATION = 0.5;
 
@@ -43,7 +49,8 @@ record SenderSettings(
                 spin,
                 requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
                 options.timeoutSeconds,
-                requireNonNullElse(options.maxTransitMs, isLocal ? LOOPBACK_MAX_TRANSIT_MS : REMOTE_MAX_TRANSIT_MS),
+                requireNonNullElse(options.maxTransitMs, DEFAULT_MAX_TRANSIT_MS),
+                isLocal || options.maxTransitMs != null ? 0 : REMOTE_RETRANSMISSION_DELAY_MS,
                 options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
     }
 }

@@ -7,13 +7,11 @@ import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SenderSettingsTest {
     @Test
-    @ExpectedFailure(bug = 22, message = "the transit allowance in ms")
     void shouldTimeOrdersOfARemoteClusterAsStrictlyAsOnLoopback() {
         List<NodeConfig> nodes = NodePlanner.planNodes(
                 new NodeCounts(1, 1, 0, List.of()), List.of("192.0.2.1", "192.0.2.2", "192.0.2.3"), 7_000);
@@ -21,8 +19,7 @@ class SenderSettingsTest {
 
         SenderSettings settings = SenderSettings.choose(config, new LoadOptions(), List.of());
 
-        assertThat(settings.maxTransitMs())
-                .as("the transit allowance in ms")
-                .isEqualTo(SenderSettings.LOOPBACK_MAX_TRANSIT_MS);
+        assertThat(settings.maxTransitMs()).as("the transit allowance in ms").isEqualTo(5);
+        assertThat(settings.retransmissionDelayMs()).isEqualTo(250);
     }
 }

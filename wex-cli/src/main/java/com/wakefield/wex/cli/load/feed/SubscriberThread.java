@@ -50,7 +50,6 @@ final class SubscriberThread {
     private long lastActiveNs;
     private int connectedCount;
     private String lastError = "the relays have no current books";
-    private long lastPauseEndNs = Long.MIN_VALUE;
     private long peakEndNs;
     private boolean inPeak;
     private boolean stopped;
@@ -104,7 +103,7 @@ final class SubscriberThread {
         loop.execute(() -> {
             inPeak = false;
             recordPause();
-            history.recordLoadEased(Math.max(nowNs, lastPauseEndNs));
+            history.recordLoadEased(nowNs);
             subscribers.forEach(subscriber -> subscriber.onPeakEnd(wallClockNs));
         });
     }
@@ -164,7 +163,6 @@ final class SubscriberThread {
         lastActiveNs = loop.getNowNs();
         if (idleNs > MAX_IDLE_NS) {
             history.recordRecorderPaused(idleNs - MONITOR_INTERVAL_NS, lastActiveNs);
-            lastPauseEndNs = lastActiveNs;
         }
     }
 
