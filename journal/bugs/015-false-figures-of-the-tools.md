@@ -24,6 +24,6 @@ busy replies.
 
 **Cost.** At first, any idle period that ended up to 250 ms before a primary's failure excused a late feed. Now a book of the partition that
 stays current shows that it was only idle (`shouldKeepTheDeadlineInAnIdlePeriodBeforeAFailure`). The excuse remains while all its books are marked
-stale, which neither a journal nor a history can tell from an outage.
+stale, which neither a journal nor a history can tell from an outage. `Not checked:` therefore counts the deadlines that were met only after one.
 A run with a late update reads its histories
 once more.

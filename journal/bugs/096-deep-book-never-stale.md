@@ -12,8 +12,8 @@ stale mark was never sent.
 
 **Fix.** A relay keeps its book when it gets a shallower one, and takes only the stale mark from that and from its differences, until it
 gets an image of full depth. This covers shallow images that are not stale too, since the parent may lose its upstream next. Merging the
-depths would invent a book. The simulator now fails any run in which a book stays old and unmarked for 2 s. `wex check` has no such check,
-since histories do not record the mark.
+depths would invent a book. The simulator now fails any run in which a book stays old and unmarked for 2 s. `wex check` later got the same check
+([bug 22](022-lenient-checks.md)).
 
 **Test.** `StaleMarkTest.shouldMarkTenLevelsStaleIfTheNewParentHasOnlyAStaleTopOfBook`.
 

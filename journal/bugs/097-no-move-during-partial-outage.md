@@ -16,4 +16,4 @@ none.
 `shouldUseTheRelayThatHasTheSubscribedPartitionIfEachLacksAnother`.
 
 **Cost.** A longer status message. Released client libraries still move only to a relay that has every partition. A relay has one parent, so
-it stays if its parents each lack another partition.
+it stays if its parents each lack another partition ([bug 338](338-each-relay-lacks-another-partition.md)).

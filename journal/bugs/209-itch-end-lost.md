@@ -10,8 +10,7 @@ lacked an execution, `M`, `E`, `C` and End of Session.
 **Cause.** A publisher counted its own pause as the reader's silence, and no node served a day once it had ended.
 
 **Fix.** A publisher that sees the day end syncs its log and records the end in `itch-end`. On later days it serves that session from the
-earlier day's directory. A reader's timeout counts checks instead of time. If no publisher of the partition saw the day end, only the
-journal has its last events.
+earlier day's directory. A reader's timeout counts checks instead of time. [Bug 284](284-paused-publishers-miss-the-end.md) covers a publisher that did not see the day end.
 
 **Test.** `ItchDayTest`: `shouldServeTheRestOfAnEndedSessionOnTheNextDay` and `shouldNotCountItsOwnPauseAsAReadersSilence`.
 

@@ -85,6 +85,11 @@ final class DigestComparison {
         }
         findings.addOmission(
                 "feeds that no replay covered (digest the journals with the histories' digests)", uncheckedFeedCount);
+        findings.addOmission(
+                "catch-up deadlines that fell into a partition's outage, and restarted at its end",
+                journals.stream()
+                        .mapToLong(JournalDigest::postponedDeadlineCount)
+                        .sum());
         // A stream counts as received over either protocol.
         Map<Integer, Long> unreceivedCounts = journals.stream()
                 .flatMap(journal -> journal.streams().stream())

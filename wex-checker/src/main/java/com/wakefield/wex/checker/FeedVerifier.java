@@ -98,6 +98,7 @@ final class FeedVerifier {
                 continue;
             }
             if (catchUp.endNs() <= outages.computeDeadlineNs(catchUp)) {
+                outages.recordPostponedDeadline();
                 // The next book met a postponed deadline, so it must have every event from before the start.
                 catchUps.add(CatchUp.createUnfinished(
                         catchUp.subscriber(),

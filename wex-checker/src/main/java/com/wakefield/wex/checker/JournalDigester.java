@@ -125,6 +125,7 @@ final class JournalDigester {
                 source.getSamples(),
                 streams,
                 checkedFeedCounts,
+                outages.getPostponedDeadlineCount(),
                 findings.getViolations());
     }
 

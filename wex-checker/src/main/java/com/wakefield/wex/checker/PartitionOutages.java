@@ -26,6 +26,7 @@ final class PartitionOutages {
     private long previousEpochEndNs;
     private @Nullable Outage lastGapInEpoch;
     private boolean followsElection;
+    private long postponedDeadlineCount;
 
     void onEntry(LogRecord entry) {
         boolean startsEpoch = entry.getEpoch() > lastEpoch;
@@ -68,6 +69,15 @@ final class PartitionOutages {
             }
         }
         return deadlineNs;
+    }
+
+    /** Records a catch-up whose next book came by the deadline of {@link #computeDeadlineNs}, but not by its own. */
+    void recordPostponedDeadline() {
+        postponedDeadlineCount++;
+    }
+
+    long getPostponedDeadlineCount() {
+        return postponedDeadlineCount;
     }
 
     private boolean isIdle(long startNs, long endNs) {

@@ -149,6 +149,15 @@ class FeedPromisesTest {
     }
 
     @Test
+    void shouldCountADeadlineThatAnOutagePostponed() {
+        pauseReading(0, 2_000);
+        receiveBook(3, digestAfterTrade, 9_000);
+
+        assertThat(checkWithNextEntries(2, 8_000).omissions())
+                .anyMatch(line -> line.matches("catch-up deadlines .*: 1"));
+    }
+
+    @Test
     void shouldCatchAFeedThatIsLateAfterAnOutage() {
         pauseReading(0, 2_000);
         receiveBook(3, digestAfterTrade, 9_001);

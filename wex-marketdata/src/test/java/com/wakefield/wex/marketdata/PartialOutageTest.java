@@ -2,7 +2,9 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.Collections;
@@ -54,6 +56,22 @@ class PartialOutageTest {
             assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
             assertThat(subscriberOfBoth.client.findServer()).isEqualTo(expectedServer);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 338, message = "whether a book of each partition is current")
+    void shouldKeepBothPartitionsCurrentIfEachRelayLacksAnother() {
+        startFeed(2);
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+
+        cutRelay("relay-1-0", 0);
+        cutRelay("relay-1-1", 1);
+        feed.runFor(1_000);
+
+        assertThat(Stream.of(TestClusters.ACME, Symbols.encode(TestClusters.SECOND_PARTITION_LISTING.symbol()))
+                        .map(symbol -> !subscriber.client.findBook(symbol).isStale()))
+                .as("whether a book of each partition is current")
+                .containsOnly(true);
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param incompleteReason why the replay did not reach the end of the journal, or null if it did
  * @param entrySamples the first entry of each epoch and of each mebibyte, then the last entry
  * @param checkedFeedCounts by history ID, the number of its feed digests that the replay checked
+ * @param postponedDeadlineCount the catch-ups that took until after an outage of the partition
  */
 public record JournalDigest(
         String name,
@@ -18,6 +19,7 @@ public record JournalDigest(
         List<EntrySample> entrySamples,
         List<StreamDigest> streams,
         Map<Long, Integer> checkedFeedCounts,
+        long postponedDeadlineCount,
         List<Violations> violations) {
     /** An entry's checksum covers that of its predecessor, so it identifies the whole journal up to the entry. */
     public record EntrySample(EntryId id, int checksum) {}
