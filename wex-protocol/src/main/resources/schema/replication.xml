@@ -41,6 +41,8 @@
     <field name="seenPosition" id="22" type="OptionalInt64" sinceVersion="3" description="The end of that entry."/>
     <field name="seenEpochChecksum" id="23" type="OptionalInt32" sinceVersion="3" description="Of seenEpoch's first entry."/>
     <field name="priority" id="30" type="OptionalUint16" sinceVersion="3" description="As a primary, by its node's measure."/>
+    <field name="journalLost" id="31" type="BooleanType" sinceVersion="3"
+      description="The sender started without a journal that it may once have had, and has not recovered since."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">

@@ -278,10 +278,6 @@ final class Election {
             return false;
         }
         JournalEnd reachedEnd = storage.getReachedEnd(state.isRecovering());
-        long damagedCount = Stream.concat(
-                        Stream.of(reachedEnd), statuses.stream().map(Peer.Status::syncedEnd))
-                .filter(syncedEnd -> syncedEnd.isAfter(ownEnd))
-                .count();
         long savedPosition = statuses.stream()
                 .mapToLong(Peer.Status::recordedSavedPosition)
                 .reduce(storage.getRecordedSavedPosition(), Math::max);
@@ -300,15 +296,20 @@ final class Election {
             stopIfJournalsStayEmpty();
             return false;
         }
-        // An emptied directory has no record of its end, so it may have held the other copy of a damaged entry.
-        if (damagedCount == 1 && statuses.stream().anyMatch(Peer.Status::wasEmptied)) {
+        // An emptied directory has no record of its end. An operator's recovery empties two on purpose.
+        boolean isDamaged = reachedEnd.isAfter(ownEnd);
+        boolean countsEmptied = isDamaged || (savedPosition > 0 && !storage.hasPendingRecovery());
+        long damagedCount = statuses.stream()
+                .filter(status -> status.syncedEnd().isAfter(ownEnd) || (countsEmptied && status.journalLost()))
+                .count();
+        if (isDamaged || (countsEmptied && state.hasLostJournal())) {
             damagedCount++;
         }
         boolean mayHaveLostEntries = damagedCount >= 2 || savedPosition > ownEnd.position();
         if (mayHaveLostEntries && !reportedLostEntries) {
             reportedLostEntries = true;
             LOG.error(
-                    "cannot elect a primary: this journal is the most advanced and ends at {}, but {} once reached further, and position {} was saved; unless this data is from a copy of the cluster, see wex admin recover-partition",
+                    "cannot elect a primary: this journal is the most advanced and ends at {}, but {} once reached further or are emptied, and position {} was saved; mount any missing data volume, or unless this data is from a copy of the cluster, see wex admin recover-partition",
                     ownEnd,
                     damagedCount,
                     savedPosition);

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -27,12 +28,8 @@ final class Peer {
             JournalEnd journalEnd,
             JournalEnd syncedEnd,
             long appliedPosition,
-            long recordedSavedPosition) {
-        /** Returns whether the peer has served on this day, and has lost its whole data directory since. */
-        boolean wasEmptied() {
-            return syncedEnd.position() == 0 && journalEnd.position() == 0 && recordedSavedPosition > 0;
-        }
-    }
+            long recordedSavedPosition,
+            boolean journalLost) {}
 
     private final int index;
     private final ReplicaOptions options;
@@ -167,7 +164,8 @@ final class Peer {
                 new JournalEnd(message.lastEpoch(), message.endPosition()),
                 new JournalEnd(message.syncedEpoch(), message.syncedPosition()),
                 message.appliedPosition(),
-                message.recordedSavedPosition());
+                message.recordedSavedPosition(),
+                Booleans.decode(message.journalLost()));
     }
 
     @Override

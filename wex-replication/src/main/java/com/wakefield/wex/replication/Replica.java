@@ -2,7 +2,6 @@ package com.wakefield.wex.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogCursor;
@@ -230,10 +229,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /** Returns whether an operator's recovery has chosen this journal, and the set has yet to resume from it. */
     public boolean isRecoverySource() {
-        long lastEpoch = storage.getJournalEnd().lastEpoch();
-        return !hasLostJournal()
-                && Recoveries.getRecoveryNumber(lastEpoch)
-                        > storage.getStartRecord().getRecoveryNumber();
+        return !hasLostJournal() && storage.hasPendingRecovery();
     }
 
     public BackgroundFailures getFailures() {

@@ -2,6 +2,7 @@ package com.wakefield.wex.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.AppendDecoder;
@@ -199,6 +200,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .stateHash(storage.getApplier().getStateMachine().getStateHash())
                 .divergentPeerCount((short) divergenceDetector.getDivergentPeerCount())
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
+                .journalLost(Booleans.encode(state.hasLostJournal()))
                 .priority(computeAnnouncedPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)

@@ -103,6 +103,11 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return startRecord;
     }
 
+    /** Returns whether the journal has an operator's recovery after which this replica has seen no entry saved. */
+    boolean hasPendingRecovery() {
+        return Recoveries.getRecoveryNumber(getJournalEnd().lastEpoch()) > startRecord.getRecoveryNumber();
+    }
+
     SavedEndRecord getSavedEndRecord() {
         return savedEndRecord;
     }

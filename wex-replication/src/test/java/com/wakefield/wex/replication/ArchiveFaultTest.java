@@ -90,6 +90,7 @@ class ArchiveFaultTest {
         getArchive(source).setFailingReads(name -> true);
         for (TestReplica replica : backups) {
             replica.getDisk().wipe();
+            replica.getRecordDisk().wipe();
             getArchive(replica).wipe();
             replica.start();
         }

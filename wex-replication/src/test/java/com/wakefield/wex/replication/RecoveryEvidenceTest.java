@@ -57,6 +57,7 @@ class RecoveryEvidenceTest {
     @Test
     void shouldNotKeepEntriesThatOnlyEmptiedReplicasHaveSaved() {
         backups.forEach(backup -> backup.getDisk().wipe());
+        backups.forEach(backup -> backup.getRecordDisk().wipe());
         replicaSet.getSimulation().getNetwork().heal();
         replicaSet.restartAll();
         replicaSet.saveInputs(10);

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.SegmentHeader;
+import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,15 +84,76 @@ class RecoveryTest {
         List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
         holders.forEach(holder -> flipBit(holder, "journal-.*log"));
 
-        for (int attempt = 0; attempt < 2; attempt++) {
-            replicas.forEach(TestReplica::start);
-            replicaSet.finishBackgroundWork();
-            assertThat(replicas).noneMatch(TestReplica::isServing);
-            replicas.forEach(TestReplica::crash);
-        }
+        assertNoPrimaryAtTwoColdStarts();
 
         flipBit(holders.get(0), "journal-.*log");
         replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain() {
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        SimulatedDisk.Image volume = holders.get(0).getDisk().createImage();
+        holders.forEach(holder -> holder.getDisk().wipe());
+
+        assertNoPrimaryAtTwoColdStarts();
+
+        holders.get(0).getDisk().restoreImage(volume);
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldElectNoPrimaryIfAReplicaIsEmptiedWhileAnotherHasPartlyRecoveredFromAnEmptyDisk() {
+        TestReplica source = replicaSet.waitForPrimary();
+        TestReplica recovering = replicaSet.getBackups().get(1);
+        backup.crash();
+        replicaSet.saveInputs(2_000);
+        recovering.crash();
+        recovering.getDisk().wipe();
+        recovering.start();
+        backup.start();
+        replicaSet.waitUntil(() -> !recovering.readInputIds(LogKind.JOURNAL).isEmpty());
+        replicas.forEach(TestReplica::crash);
+        source.getDisk().wipe();
+
+        assertThat(List.of(backup, recovering))
+                .allMatch(replica -> replica.readInputIds(LogKind.JOURNAL).size() < 2_000);
+        assertNoPrimaryAtTwoColdStarts();
+    }
+
+    @Test
+    void shouldNotFollowADeposedPrimaryThatResumesAfterBothPeersWereEmptied() {
+        TestReplica oldPrimary = replicaSet.waitForPrimary();
+        List<TestReplica> holders = replicaSet.getBackups();
+        oldPrimary.getProcess().pause();
+        replicaSet.waitUntil(() -> holders.stream().anyMatch(TestReplica::isPrimary));
+        holders.stream()
+                .filter(TestReplica::isPrimary)
+                .forEach(primary -> replicaSet.appendInput(primary.getReplica()));
+        replicaSet.finishBackgroundWork();
+        holders.forEach(TestReplica::crash);
+        holders.forEach(holder -> holder.getDisk().wipe());
+        holders.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        oldPrimary.getProcess().resume();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    void shouldResumeWhenTheOperatorCopiesTheOnlyJournalToOneOfTwoEmptiedReplicas() {
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        backup.getDisk().wipe();
+        holders.get(1).getDisk().wipe();
+        assertNoPrimaryAtTwoColdStarts();
+
+        backup.getDisk().restoreImage(holders.get(0).getDisk().createImage());
+        replicas.forEach(TestReplica::start);
+
         replicaSet.assertConvergence();
     }
 
@@ -147,6 +209,15 @@ class RecoveryTest {
         assertThat(replicaSet.waitForFailure(backup)).hasMessageContaining("has been replaced by generation 2");
         replicaSet.finishBackgroundWork();
         assertThat(replicas).noneMatch(TestReplica::isServing);
+    }
+
+    private void assertNoPrimaryAtTwoColdStarts() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            replicas.forEach(TestReplica::start);
+            replicaSet.finishBackgroundWork();
+            assertThat(replicas).noneMatch(TestReplica::isServing);
+            replicas.forEach(TestReplica::crash);
+        }
     }
 
     /** Returns the two replicas that hold the last inputs. */
