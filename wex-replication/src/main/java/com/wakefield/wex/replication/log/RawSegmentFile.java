@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.WriteBackException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
@@ -28,6 +29,8 @@ record RawSegmentFile(DiskFile file) implements DiskFile {
         int startIndex = source.position();
         try {
             file.write(source, fileOffset);
+        } catch (WriteBackException e) {
+            throw e;
         } catch (UncheckedIOException e) {
             if (lastPageOffset < fileOffset || file.tryRead(ByteBuffer.allocate(PAGE_LENGTH), lastPageOffset)) {
                 throw e;

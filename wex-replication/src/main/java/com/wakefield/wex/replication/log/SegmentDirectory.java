@@ -37,7 +37,8 @@ final class SegmentDirectory {
     private final int segmentLength;
     private final AtomicLong compressedEndPosition;
     private final AtomicLong transitionCount;
-    private final AtomicLong failedSyncEndPosition;
+    private final BackgroundSyncs backgroundSyncs;
+    private final boolean paced;
     private final Object creationLock;
     private final Object decompressionLock;
     private final CurrentSegment currentSegment;
@@ -50,7 +51,8 @@ final class SegmentDirectory {
         this.segmentLength = sizes.segmentLength();
         this.compressedEndPosition = new AtomicLong();
         this.transitionCount = new AtomicLong();
-        this.failedSyncEndPosition = new AtomicLong();
+        this.backgroundSyncs = new BackgroundSyncs();
+        this.paced = false;
         this.creationLock = new Object();
         this.decompressionLock = new Object();
         this.currentSegment = new CurrentSegment(disk);
@@ -64,7 +66,8 @@ final class SegmentDirectory {
         this.segmentLength = directory.segmentLength;
         this.compressedEndPosition = directory.compressedEndPosition;
         this.transitionCount = directory.transitionCount;
-        this.failedSyncEndPosition = directory.failedSyncEndPosition;
+        this.backgroundSyncs = directory.backgroundSyncs;
+        this.paced = true;
         this.creationLock = directory.creationLock;
         this.decompressionLock = directory.decompressionLock;
         this.currentSegment = directory.currentSegment;
@@ -208,13 +211,13 @@ final class SegmentDirectory {
         transitionCount.incrementAndGet();
     }
 
-    void recordFailedSync(long segmentPosition) {
-        failedSyncEndPosition.accumulateAndGet(segmentPosition + segmentLength, Math::max);
+    BackgroundSyncs getBackgroundSyncs() {
+        return backgroundSyncs;
     }
 
-    /** Returns the end of the last segment of which a sync has failed in this process, or 0. */
-    long getFailedSyncEndPosition() {
-        return failedSyncEndPosition.get();
+    /** Returns whether this is the view of background threads. Any other thread's failed sync stops the replica. */
+    boolean isPaced() {
+        return paced;
     }
 
     /** Opens the compressed form of a segment, or returns null if no file with an intact index exists. */

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.WriteBackException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ public final class SegmentFiles implements AutoCloseable {
     private @Nullable CompressedSegment compressedSegment;
     private boolean writable;
     private boolean prefersCompressed;
+    private boolean reopened;
     private long openSegmentPosition = NO_SEGMENT;
     private long transitionCountAtOpen;
     private long linkedSegmentPosition = NO_SEGMENT;
@@ -88,7 +90,7 @@ public final class SegmentFiles implements AutoCloseable {
             }
             int limit = limitToSegment(source, nextPosition);
             int length = source.remaining();
-            requireNonNull(rawFile).write(source, nextPosition % segmentLength);
+            writeRawFile(requireNonNull(rawFile), source, nextPosition % segmentLength);
             source.limit(limit);
             nextPosition += length;
         }
@@ -107,12 +109,7 @@ public final class SegmentFiles implements AutoCloseable {
                 openRawFile(position);
             }
             if (rawFile != null) {
-                try {
-                    rawFile.sync();
-                } catch (UncheckedIOException e) {
-                    directory.recordFailedSync(position);
-                    throw e;
-                }
+                syncRawFile(rawFile);
                 lastSegmentPosition = position;
             } else if (startPosition < endPosition && directory.isMissing(position)) {
                 throw new DataDeletedException(directory.getDisk(), directory.getRawName(position));
@@ -133,7 +130,12 @@ public final class SegmentFiles implements AutoCloseable {
      */
     void syncAppended(long startPosition, long endPosition) {
         sync(startPosition, endPosition);
-        long failedEndPosition = directory.getFailedSyncEndPosition();
+        // A descriptor that was open during that sync gets the error itself, so most syncs wait for no other thread.
+        if (reopened) {
+            reopened = false;
+            directory.getBackgroundSyncs().awaitCalls(startPosition);
+        }
+        long failedEndPosition = directory.getBackgroundSyncs().getFailedEndPosition();
         if (startPosition < failedEndPosition) {
             throw new UncheckedIOException(new IOException("Input/output error in another thread's sync of "
                     + directory.getRawName(failedEndPosition - 1) + " in " + directory.getDisk()));
@@ -147,6 +149,42 @@ public final class SegmentFiles implements AutoCloseable {
         rawFile = null;
         compressedSegment = null;
         writable = false;
+    }
+
+    private void writeRawFile(DiskFile file, ByteBuffer source, long segmentOffset) {
+        boolean failed = false;
+        beginCall();
+        try {
+            file.write(source, segmentOffset);
+        } catch (WriteBackException e) {
+            failed = true;
+            throw e;
+        } finally {
+            endCall(failed);
+        }
+    }
+
+    private void syncRawFile(DiskFile file) {
+        boolean failed = true;
+        beginCall();
+        try {
+            file.sync();
+            failed = false;
+        } finally {
+            endCall(failed);
+        }
+    }
+
+    private void beginCall() {
+        if (directory.isPaced()) {
+            directory.getBackgroundSyncs().beginCall(openSegmentPosition + segmentLength);
+        }
+    }
+
+    private void endCall(boolean failed) {
+        if (directory.isPaced()) {
+            directory.getBackgroundSyncs().endCall(openSegmentPosition + segmentLength, failed);
+        }
     }
 
     private int readSegment(ByteBuffer destination, long position) {
@@ -177,6 +215,7 @@ public final class SegmentFiles implements AutoCloseable {
 
     private void selectSegment(long position) {
         close();
+        reopened = true;
         openSegmentPosition = directory.getSegmentPosition(position);
         transitionCountAtOpen = directory.getTransitionCount();
     }

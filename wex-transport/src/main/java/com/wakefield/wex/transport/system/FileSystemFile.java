@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport.system;
 
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.WriteBackException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -113,6 +114,6 @@ final class FileSystemFile implements DiskFile {
     /** Linux marks the pages that it could not write as clean. Without them, readers see what the disk really holds. */
     private UncheckedIOException onWriteBackFailure(IOException cause) {
         pageCache.evictFile(path);
-        return FileSystemDisk.describeFailure("sync", path, cause);
+        return new WriteBackException("cannot sync " + path + ": " + cause, cause);
     }
 }
