@@ -82,9 +82,11 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
     /**
      * Replaces the data with that of {@code replacementName}, and keeps it as {@code keptName}. Both are in the data
      * root.
+     *
+     * @param keepsArchiveLink requires that the archive is a symbolic link; the new data then uses a subdirectory of it
      */
-    public void replaceData(String replacementName, String keptName) {
-        new DataRollover(directory, dataRoot, keptName).replaceFiles(replacementName);
+    public void replaceData(String replacementName, String keptName, boolean keepsArchiveLink) {
+        new DataRollover(directory, dataRoot, keptName).replaceFiles(replacementName, keepsArchiveLink);
     }
 
     /** Keeps the replica from starting, and so from changing its data, until {@link #replaceData} has finished. */

@@ -56,8 +56,10 @@ final class DataRollover {
     /**
      * Moves the files to {@code nodeName} in the data root, and those of its subdirectory {@code replacementName} into
      * their place. The directory itself stays, since it may be a mount point. No replica can start on a partial result.
+     *
+     * @param keepsArchiveLink whether the link to the archive stays too, so that the new data inherits that volume
      */
-    void replaceFiles(String replacementName) {
+    void replaceFiles(String replacementName, boolean keepsArchiveLink) {
         finishMove();
         if (dataRoot.findSubdirectory(nodeName).isEmpty()) {
             copyFiles(dataRoot);
@@ -65,6 +67,7 @@ final class DataRollover {
         HaltMarker.write(directory, INTERRUPTION_CAUSE);
         listEntries(directory).stream()
                 .filter(name -> !name.equals(HaltMarker.FILE_NAME))
+                .filter(name -> !(keepsArchiveLink && name.equals(SegmentArchiver.DIRECTORY_NAME)))
                 .forEach(directory::deleteTree);
         ArchiveLocation.markIfInherited(directory);
         copyTree(dataRoot.openSubdirectory(replacementName), directory);

@@ -182,13 +182,13 @@ class NextDayTest {
             disk.restoreImage(original);
             SimulatedProcess process = absentReplica.getProcess().getHost().startProcess();
             process.crashAtSystemCall(callCount);
-            process.execute(() -> directory.replaceData("new", "kept"));
+            process.execute(() -> directory.replaceData("new", "kept", false));
             replicaSet.getSimulation().runFor(Duration.ofMillis(1));
             absentReplica.losePower();
             if (root.findSubdirectory("new").isPresent()) {
                 assertThat(disk.exists(HaltMarker.FILE_NAME) || countEntries(disk) == entryCount)
                         .isTrue();
-                directory.replaceData("new", "kept");
+                directory.replaceData("new", "kept", false);
             }
 
             assertThat(countEntries(disk))

@@ -64,6 +64,30 @@ class ArchiveVolumeIT extends SystemTestBase {
     }
 
     @Test
+    void shouldKeepUsingTheVolumeOfALinkedArchiveAfterARecovery() throws IOException {
+        createCluster(OPTIONS);
+        runShell("mkdir volume && touch volume/archived-file && ln -s $PWD/volume " + LINK);
+        waitForFile("D/data/replica-0-0/archive-used");
+        runWex("cluster stop --dir D");
+        String command = "admin recover-partition --dir D --partition 0";
+        String proposal = runWex(command);
+
+        runWex(command + proposal.substring(proposal.lastIndexOf(" --confirm ")).stripTrailing());
+
+        assertThat(workingDirectory.resolve(LINK)).isSymbolicLink();
+        waitForFile("D/data/replica-0-0/current-archive/owner.txt");
+        assertThat(workingDirectory
+                        .resolve("D/data/replica-0-0/current-archive")
+                        .toRealPath())
+                .hasParent(workingDirectory.resolve("volume").toRealPath());
+        assertThat(workingDirectory.resolve("D/data/replica-0-0.before-recovery-1/archive/archived-file"))
+                .exists();
+        runWex("cluster stop --dir D");
+        runWex("cluster start --dir D");
+        enterFirstOrder(ORDER);
+    }
+
+    @Test
     void shouldLeaveAMountedArchiveUnchangedAndGiveTheNextDayASubdirectory() throws IOException, InterruptedException {
         String unshare = Programs.findOrSkip("unshare") + " --map-root-user --mount";
         Assumptions.assumeTrue(

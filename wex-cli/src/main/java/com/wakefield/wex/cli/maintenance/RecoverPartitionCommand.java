@@ -152,7 +152,8 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             String commandText = "recover-partition --partition " + partition + " --confirm " + plan;
             directories.applyPlan(
                     plan,
-                    ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText));
+                    ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText),
+                    openLocalDirectory().clusterFile().archiveRoot().isPresent());
         } finally {
             CloseHelper.closeAll(locks);
         }

@@ -12,6 +12,7 @@ import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
@@ -89,8 +90,12 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                                 .allMatch(replica -> isReplaced(replica, plan) || isPrepared(replica, plan)));
     }
 
-    /** Replaces the directories of the stopped replicas. It continues an earlier call that was interrupted. */
-    void applyPlan(RecoveryPlan plan, DirectBuffer auditInput) throws IOException {
+    /**
+     * Replaces the directories of the stopped replicas. It continues an earlier call that was interrupted.
+     *
+     * @param hasArchiveRoot whether the replicas link new archives themselves
+     */
+    void applyPlan(RecoveryPlan plan, DirectBuffer auditInput, boolean hasArchiveRoot) throws IOException {
         List<NodeConfig> remaining =
                 replicas.stream().filter(replica -> !isReplaced(replica, plan)).toList();
         finishReplacements(plan);
@@ -109,7 +114,10 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
             openDirectory(replica)
                     .replaceData(
                             getName(getReplacement(replica)),
-                            getName(getKeptDirectory(replica, plan.recoveryNumber())));
+                            getName(getKeptDirectory(replica, plan.recoveryNumber())),
+                            !hasArchiveRoot
+                                    && Files.isSymbolicLink(
+                                            getDirectory(replica).resolve(SegmentArchiver.DIRECTORY_NAME)));
         }
     }
 
