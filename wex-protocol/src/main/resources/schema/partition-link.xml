@@ -65,7 +65,12 @@
   </sbe:message>
 
   <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering, cut off, or has old unsaved entries. -->
-  <sbe:message name="WatchSavedPosition" id="139"/>
+  <sbe:message name="WatchSavedPosition" id="139">
+    <field name="seenEpoch" id="20" type="OptionalInt64" sinceVersion="3"
+      description="Of a saved entry that an earlier process of this publisher has seen, or 0."/>
+    <field name="seenPosition" id="21" type="OptionalInt64" sinceVersion="3" description="The end of that entry."/>
+    <field name="seenEpochChecksum" id="22" type="OptionalInt32" sinceVersion="3" description="Of seenEpoch's first entry."/>
+  </sbe:message>
 
   <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">
     <field name="savedPosition" id="1" type="int64" description="The end of the replica's saved entries."/>

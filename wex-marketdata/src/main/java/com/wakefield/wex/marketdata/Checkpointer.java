@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.marketdata.CheckpointFile.Header;
@@ -62,6 +63,10 @@ final class Checkpointer {
     private final ItchFeed itchFeed;
     private final Worker worker;
     private final MutableDirectBuffer state = new ExpandableDirectByteBuffer();
+    private final long directoryId;
+    private final SeenEntry ownStartEntry;
+    private long epoch;
+    private int epochChecksum;
     private long lastPosition;
     private long appliedPosition;
     private long earliestSaveNs;
@@ -88,10 +93,24 @@ final class Checkpointer {
         this.engine = start.engine();
         this.itchFeed = itchFeed;
         this.worker = loop.createWorker(node.name() + "-checkpoint");
+        this.directoryId = CheckpointFile.readDirectoryId(disk);
+        this.epoch = start.header().cursor().epoch();
+        this.epochChecksum = start.header().epochChecksum();
         this.lastPosition = start.header().cursor().position();
+        this.ownStartEntry = start.header().directoryId() == directoryId
+                ? new SeenEntry(epoch, lastPosition, epochChecksum)
+                : SeenEntry.NONE;
         if (lastPosition == 0 && disk.exists(CheckpointFile.NAME)) {
             deleteCheckpoint();
         }
+    }
+
+    /**
+     * Returns the last entry of the loaded checkpoint, if an earlier process took that in the same directory. Files
+     * that were copied here may be from a copy of the cluster, and so prove nothing about the journal.
+     */
+    SeenEntry getOwnStartEntry() {
+        return ownStartEntry;
     }
 
     /** This blocks, so it is for a publisher that is starting or stopping, and for the worker. */
@@ -126,6 +145,10 @@ final class Checkpointer {
     /** Starts a checkpoint if one is due. The matcher must have just applied {@code entry}. */
     void onEntryApplied(LogRecord entry) {
         appliedPosition = entry.getEndPosition();
+        if (entry.getEpoch() != epoch) {
+            epoch = entry.getEpoch();
+            epochChecksum = entry.getChecksum();
+        }
         if (appliedPosition - lastPosition < cluster.settings().snapshotIntervalBytes()
                 || loop.getNowNs() < earliestSaveNs
                 || isDiscarding) {
@@ -133,7 +156,8 @@ final class Checkpointer {
         }
         lastPosition = appliedPosition;
         earliestSaveNs = Long.MAX_VALUE;
-        Header header = new Header(JournalCursor.createAfter(entry), itchFeed.createCheckpoint());
+        Header header =
+                new Header(JournalCursor.createAfter(entry), epochChecksum, directoryId, itchFeed.createCheckpoint());
         if (engine.getRestingOrderCount() <= MAX_COPIED_ORDER_COUNT) {
             saveCopy(header);
         } else {
@@ -188,7 +212,13 @@ final class Checkpointer {
                 this::loadReplayedEngine,
                 start -> new BackgroundReplay(
                         listener -> new JournalFollower(
-                                loop, cluster, node, start.header().cursor(), this::rebuildPublisher, listener),
+                                loop,
+                                cluster,
+                                node,
+                                start.header().cursor(),
+                                SeenEntry.NONE,
+                                this::rebuildPublisher,
+                                listener),
                         worker,
                         start.engine(),
                         header.cursor().position(),

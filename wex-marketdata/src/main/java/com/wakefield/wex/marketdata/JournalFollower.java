@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * elsewhere at the same position when its source fails or falls behind.
  *
  * <p>A start position comes from a file, which may be of another history. So the follower first reads the entry before
- * it again. Until that has matched, it tells no node that it has seen an entry.
+ * it again. Until that has matched, it tells no node that it has seen an entry, except {@code earlierSeenEntry}.
  */
 final class JournalFollower {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
@@ -75,6 +75,7 @@ final class JournalFollower {
     private final String name;
     private final int tradingDay;
     private final JournalCursor start;
+    private final SeenEntry earlierSeenEntry;
     private final Runnable onStartMismatch;
     private final Listener listener;
     private final Timer checkTimer;
@@ -95,11 +96,13 @@ final class JournalFollower {
     private boolean current;
     private boolean readEnabled = true;
 
+    /** {@code earlierSeenEntry} is what an earlier process of this publisher is known to have seen. */
     JournalFollower(
             EventLoop loop,
             ClusterConfig cluster,
             NodeConfig node,
             JournalCursor start,
+            SeenEntry earlierSeenEntry,
             Runnable onStartMismatch,
             Listener listener) {
         this.loop = loop;
@@ -107,6 +110,7 @@ final class JournalFollower {
         this.tradingDay = cluster.tradingDay();
         this.listener = listener;
         this.start = start;
+        this.earlierSeenEntry = earlierSeenEntry;
         this.onStartMismatch = onStartMismatch;
         this.position = start.position() - start.entryLength();
         for (NodeConfig replica : cluster.getReplicas(node.partition())) {
@@ -299,7 +303,11 @@ final class JournalFollower {
 
         @Override
         public void onOpen(Connection connection) {
-            connection.append(new WatchSavedPositionEncoder());
+            connection
+                    .append(new WatchSavedPositionEncoder())
+                    .seenEpoch(earlierSeenEntry.epoch())
+                    .seenPosition(earlierSeenEntry.position())
+                    .seenEpochChecksum(earlierSeenEntry.epochChecksum());
         }
 
         @Override

@@ -76,8 +76,14 @@ public final class PublisherNode implements ManagedNode {
         drain = new ClientDrain(loop);
         recoveryNumber = Recoveries.getRecoveryNumber(start.epoch());
         itchFeed.startSession(recoveryNumber);
-        follower =
-                new JournalFollower(loop, cluster, node, start, checkpointer::rebuildPublisher, new JournalListener());
+        follower = new JournalFollower(
+                loop,
+                cluster,
+                node,
+                start,
+                checkpointer.getOwnStartEntry(),
+                checkpointer::rebuildPublisher,
+                new JournalListener());
     }
 
     /** Also serves {@code session}. Its logins wait until another thread has completed it. */

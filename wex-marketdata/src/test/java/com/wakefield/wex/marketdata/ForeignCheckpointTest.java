@@ -39,7 +39,7 @@ class ForeignCheckpointTest {
 
         assertThatThrownBy(() -> feed.runFor(1_500)).hasStackTraceContaining(RebuildRequiredException.class.getName());
         assertThat(subscriber.updateCount).isZero();
-        assertThat(feed.getReplica(0).getLastSeenEpoch()).isZero();
+        assertThat(feed.getReplica(0).takeHighestSeenEpoch()).isZero();
 
         feed.getProcess(PUBLISHER).crash();
         feed.startNode(PUBLISHER);
@@ -72,6 +72,7 @@ class ForeignCheckpointTest {
                 }
             }
         }
+        feed.getReplica(0).takeHighestSeenEpoch();
         feed.startNode(PUBLISHER);
     }
 

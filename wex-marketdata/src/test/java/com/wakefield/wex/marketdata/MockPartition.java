@@ -32,6 +32,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
+import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -249,7 +250,7 @@ final class MockPartition {
         private ReplicaRole role;
         private long epoch = 1;
         private long lastSubscribedPosition = -1;
-        private long lastSeenEpoch;
+        private long highestSeenEpoch;
         private long maxSavedPosition = Long.MAX_VALUE;
 
         MockReplica(EventLoop loop, NodeConfig node, ReplicaRole role) {
@@ -264,8 +265,11 @@ final class MockPartition {
             return positions.size();
         }
 
-        long getLastSeenEpoch() {
-            return lastSeenEpoch;
+        /** Returns the highest epoch of an entry that a publisher has claimed to have seen since the previous call. */
+        long takeHighestSeenEpoch() {
+            long result = highestSeenEpoch;
+            highestSeenEpoch = 0;
+            return result;
         }
 
         long getLastSubscribedPosition() {
@@ -313,8 +317,14 @@ final class MockPartition {
             if (frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
                 lastSubscribedPosition =
                         frame.decode(new SubscribeJournalDecoder()).position();
-                lastSeenEpoch = frame.decode(new SubscribeJournalDecoder()).seenEpoch();
+                highestSeenEpoch = Math.max(
+                        highestSeenEpoch,
+                        frame.decode(new SubscribeJournalDecoder()).seenEpoch());
                 positions.put(connection, lastSubscribedPosition);
+            } else {
+                highestSeenEpoch = Math.max(
+                        highestSeenEpoch,
+                        frame.decode(new WatchSavedPositionDecoder()).seenEpoch());
             }
             sendSavedPosition(connection);
         }

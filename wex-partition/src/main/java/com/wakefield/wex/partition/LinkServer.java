@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -198,6 +199,9 @@ final class LinkServer implements Acceptor {
                         new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
                 journalStreams.add(journalStream);
             } else if (frame.getType() == WatchSavedPositionDecoder.TEMPLATE_ID) {
+                WatchSavedPositionDecoder watch = frame.decode(new WatchSavedPositionDecoder());
+                replica.verifySeenEntry(
+                        new JournalEnd(watch.seenEpoch(), watch.seenPosition()), watch.seenEpochChecksum());
                 positionWatchers.add(connection);
                 sendSavedPosition(connection);
             } else {

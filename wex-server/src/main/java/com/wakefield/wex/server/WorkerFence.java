@@ -107,6 +107,11 @@ final class WorkerFence {
         }
 
         @Override
+        public long readFileId(String name) {
+            return requireAccess(disk.readFileId(name));
+        }
+
+        @Override
         public List<String> listFiles() {
             return requireAccess(disk.listFiles());
         }

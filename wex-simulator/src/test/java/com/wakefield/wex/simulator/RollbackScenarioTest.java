@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.partition.ReplicaNode;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Node;
@@ -25,7 +24,6 @@ class RollbackScenarioTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 272, message = "the last entry of the checkpoint is not in the journal")
     void shouldHaltWhenARestartedPublishersCheckpointHasLostEntries() {
         assertHaltAfterRollback(NodeKind.PUBLISHER, true);
     }

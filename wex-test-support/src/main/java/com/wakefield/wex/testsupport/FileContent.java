@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,6 +18,10 @@ final class FileContent {
     private static final long NO_PAGE = Long.MIN_VALUE;
     private static final byte[] ZERO_SECTOR = new byte[SECTOR_LENGTH];
 
+    /** Shared by all simulations, since a test can copy files between two. Only the equality of IDs has an effect. */
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
     private final List<byte[]> sectors = new ArrayList<>();
 
     /** The synced content of each sector that has been modified since, by sector index. */
@@ -30,6 +35,10 @@ final class FileContent {
     private long size;
     private long syncedSize;
     private long unreadablePageOffset = NO_PAGE;
+
+    long getId() {
+        return id;
+    }
 
     void makePageUnreadable(long fileOffset) {
         unreadablePageOffset = fileOffset - fileOffset % PAGE_LENGTH;

@@ -138,6 +138,11 @@ public final class SimulatedDisk implements DiskTree {
     }
 
     @Override
+    public long readFileId(String name) {
+        return getContent(name).getId();
+    }
+
+    @Override
     public List<String> listFiles() {
         return List.copyOf(files.keySet());
     }

@@ -19,6 +19,12 @@ public interface Disk {
 
     boolean exists(String name);
 
+    /**
+     * Returns a number that identifies the existing file {@code name} while it is not modified. It differs for a copy
+     * of the file, and for the same file under another path or on another host.
+     */
+    long readFileId(String name);
+
     /** Returns the names of all files, sorted. */
     List<String> listFiles();
 

@@ -34,6 +34,11 @@ final class PacedDisk implements Disk {
     }
 
     @Override
+    public long readFileId(String name) {
+        return disk.readFileId(name);
+    }
+
+    @Override
     public List<String> listFiles() {
         return disk.listFiles();
     }

@@ -18,11 +18,14 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A directory of the file system. */
 public final class FileSystemDisk implements DiskTree {
     private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
+    private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
 
     private final Path directory;
     private final PageCacheControl pageCache;
@@ -129,6 +132,20 @@ public final class FileSystemDisk implements DiskTree {
     @Override
     public boolean exists(String name) {
         return readFileKey(directory.resolve(name)).isPresent();
+    }
+
+    @Override
+    public long readFileId(String name) {
+        Path path = directory.resolve(name);
+        try {
+            String hostName = Files.exists(HOST_NAME_FILE) ? new String(Files.readAllBytes(HOST_NAME_FILE), UTF_8) : "";
+            // A copy can get the same inode number, but cannot preserve the status change time.
+            String description = hostName + " " + path.toRealPath() + " "
+                    + new TreeMap<>(Files.readAttributes(path, "unix:ino,ctime"));
+            return UUID.nameUUIDFromBytes(description.getBytes(UTF_8)).getMostSignificantBits();
+        } catch (IOException e) {
+            throw describeFailure("read the attributes of", path, e);
+        }
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +43,22 @@ class FileSystemDiskTest {
 
         assertThat(disk.listFiles()).containsExactly("target");
         assertThat(directory.resolve("target")).hasBinaryContent(new byte[] {7});
+    }
+
+    @Test
+    void shouldKeepAFilesIdUntilItsDirectoryIsMovedOrItIsReplacedByACopy() throws IOException {
+        Path original = directory.resolve("original");
+        new FileSystemDisk(original).open("file").close();
+        long fileId = new FileSystemDisk(original).readFileId("file");
+        new FileSystemDisk(original).open("other").close();
+        Path moved = Files.move(original, directory.resolve("moved"));
+
+        assertThat(new FileSystemDisk(moved).readFileId("file")).isNotEqualTo(fileId);
+        Disk disk = new FileSystemDisk(Files.move(moved, original));
+        assertThat(disk.readFileId("file")).isEqualTo(fileId);
+        Files.copy(original.resolve("file"), original.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+        disk.rename("copy", "file");
+        assertThat(disk.readFileId("file")).isNotEqualTo(fileId);
     }
 
     @Test
