@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The first use on a host creates `wex-archive` in the root, and a record in `D/started`. Afterwards no archive is created without
 that file. Demanding the file at the first use too would have broken the documented set-up, so the volume must be mounted then. No check can do
-better: a plain directory is a valid `archive_root`, and before the first use it has the same files as a bare mount point.
+better: a plain directory is a valid `archive_root`, and before the first use it has the same files as a bare mount point ([bug 334](334-archive-root-unmounted-at-first-use.md)).
 
 **Test.** `ArchiveVolumeIT.shouldBeginADayAndArchiveOnlyOnceTheVolumeIsMountedAndWritable`.
 

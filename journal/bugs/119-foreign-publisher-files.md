@@ -16,3 +16,4 @@ until it has matched, publishes no book and tells no node that it has seen an en
 
 **Cost.** Checkpoint format 3, so each publisher replays the day once at the upgrade. A restarted publisher has no books, not even stale
 ones, until a replica serves. A missing entry on the replica caused a needless rebuild ([bug 267](267-valid-checkpoint-discarded.md)).
+A checkpoint of the publisher's own no longer revealed a rollback ([bug 272](272-rollback-seen-by-fix-shard.md)).

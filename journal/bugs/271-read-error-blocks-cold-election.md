@@ -13,8 +13,7 @@ and a bad sector, which only a primary repairs. An emptied replica did not count
 **Fix.** A read error counts only while its replica is recovering. One that repeats in a local file whose first or last page is readable is a bad
 sector. It counts as one shortened journal of unknown length, so a second shortened journal prevents the election. An emptied replica now counts as that second one.
 
-Two emptied replicas still elect the third. Refusing that was tried and undone: it cancels every open order through `recover-partition` even if the third journal is complete, and
-`ArchiveFaultTest.shouldWaitForAnUnreadableArchiveThatHasTheOnlyCopyOfAnEntry` requires a set to resume then.
+Two emptied replicas still elected the third ([bug 318](318-two-emptied-replicas.md)).
 
 **Test.** `DamagedFileTest.shouldWinAColdElectionAfterRepairingAReadError`, `shouldRepairAnUnreadablePageAtAColdStart` and
 `shouldElectNoPrimaryWhenOneCopyOfASavedEntryIsDamagedAndTheOtherWiped`.

@@ -14,5 +14,4 @@ after each sync, and stop the replica as for their own error. The next start rew
 
 **Test.** `DiskFaultTest.shouldStopWhenASnapshotGetsTheSyncErrorOfTheCurrentSegment`.
 
-**Cost.** One volatile read per sync. The record follows the failed call by a few instructions. If that thread is descheduled there while the journal's thread
-reopens and syncs the segment, the replica stops only at a later sync. A lock would make acknowledgements wait for background syncs.
+**Cost.** One volatile read per sync. Two remaining ways were [bug 319](319-background-error-not-recorded.md).

@@ -17,14 +17,13 @@ record CheckpointFile(ClusterDay day, int partition) {
     static final String NAME = "checkpoint";
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
-    private static final String DIRECTORY_ID_FILE_NAME = "directory-id";
     private static final int FORMAT_VERSION = 3;
 
     /**
      * The point of the journal, and of the ITCH feed, at which a checkpoint was taken.
      *
      * @param epochChecksum of the first entry of the cursor's epoch
-     * @param directoryId the {@link #readDirectoryId} of the directory in which it was taken
+     * @param directoryId of the directory in which it was taken
      */
     record Header(JournalCursor cursor, int epochChecksum, long directoryId, ItchCheckpoint itch) {
         static final Header START = new Header(JournalCursor.START, 0, 0, ItchCheckpoint.START);
@@ -32,14 +31,6 @@ record CheckpointFile(ClusterDay day, int partition) {
 
     /** The caller closes {@code engine}. */
     record Contents(Header header, MatchingEngine engine) {}
-
-    /** Returns a number that tells a data directory from its copies, from an empty file that this creates once. */
-    static long readDirectoryId(Disk disk) {
-        if (!disk.exists(DIRECTORY_ID_FILE_NAME)) {
-            disk.open(DIRECTORY_ID_FILE_NAME).close();
-        }
-        return disk.readFileId(DIRECTORY_ID_FILE_NAME);
-    }
 
     void write(DataOutput output, Header header, MatchingEngine engine) throws IOException {
         output.writeInt(FORMAT_VERSION);

@@ -12,6 +12,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ChecksummedFiles;
+import com.wakefield.wex.transport.DirectoryIds;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.RebuildRequiredException;
@@ -93,7 +94,7 @@ final class Checkpointer {
         this.engine = start.engine();
         this.itchFeed = itchFeed;
         this.worker = loop.createWorker(node.name() + "-checkpoint");
-        this.directoryId = CheckpointFile.readDirectoryId(disk);
+        this.directoryId = DirectoryIds.readId(disk);
         this.epoch = start.header().cursor().epoch();
         this.epochChecksum = start.header().epochChecksum();
         this.lastPosition = start.header().cursor().position();

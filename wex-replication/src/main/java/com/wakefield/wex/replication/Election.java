@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.VoteRequestEncoder;
 import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -314,7 +315,28 @@ final class Election {
                     damagedCount,
                     savedPosition);
         }
-        return !mayHaveLostEntries && hasEveryRecovery();
+        return !mayHaveLostEntries && hasEveryRecovery() && (damagedCount > 0 || isOwnHistory(statuses));
+    }
+
+    /**
+     * A saved epoch is in two journals. If neither intact peer has it, either one of them has an old disk, or this
+     * journal has been continued in a copy of the cluster. Only the second needs files from another directory.
+     */
+    private boolean isOwnHistory(List<Peer.Status> statuses) {
+        JournalIndex index = storage.getJournal().getIndex();
+        long savedPosition = storage.getSavedEndRecord().getPosition();
+        boolean isForeign = state.hasCopiedData()
+                && statuses.stream()
+                        .allMatch(status -> !status.journalLost()
+                                && index.contains(status.journalEnd())
+                                && status.journalEnd().lastEpoch()
+                                        < index.getEndAt(savedPosition).lastEpoch());
+        if (isForeign && !reportedLostEntries) {
+            reportedLostEntries = true;
+            LOG.error(
+                    "cannot elect a primary: this data was copied from another directory, and has a saved epoch that both peers lack; if it is from a copy of the cluster, move it away, and otherwise copy it to a peer too");
+        }
+        return !isForeign;
     }
 
     /** An operator confirms a recovery on one host after another, which removes their evidence of the loss. */

@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.DirectoryIds;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
@@ -23,6 +24,8 @@ final class ReplicaState implements AutoCloseable {
     private final ValueFile file;
     private final Runnable onEpochChange;
     private final int[] generations = new int[ReplicaOptions.REPLICA_COUNT];
+    private final long directoryId;
+    private long recoveredDirectoryId;
     private long epoch;
     private long fileEpoch;
     private long storeDurationNs;
@@ -38,11 +41,13 @@ final class ReplicaState implements AutoCloseable {
         this.worker = loop.createWorker("epoch-writer");
         this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
-        long[] stored = ValueFile.read(disk, FILE_NAME, 2 + generations.length);
+        long[] stored = ValueFile.read(disk, FILE_NAME, 3 + generations.length);
         epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
         journalLost = stored[1 + generations.length] != 0
                 || (storage.getJournalEnd().position() == 0
                         && storage.getStartRecord().mayHaveBeenCopy());
+        directoryId = DirectoryIds.readId(disk);
+        recoveredDirectoryId = stored[2 + generations.length] == 0 ? directoryId : stored[2 + generations.length];
         Arrays.setAll(
                 generations,
                 index -> Math.max((int) stored[1 + index], options.generations().get(index)));
@@ -63,8 +68,9 @@ final class ReplicaState implements AutoCloseable {
 
     void setRole(ReplicaRole role) {
         this.role = role;
-        if (journalLost && !isRecovering()) {
+        if ((journalLost || hasCopiedData()) && !isRecovering()) {
             journalLost = false;
+            recoveredDirectoryId = directoryId;
             store();
         }
     }
@@ -74,6 +80,11 @@ final class ReplicaState implements AutoCloseable {
      */
     boolean hasLostJournal() {
         return journalLost;
+    }
+
+    /** Returns whether the files were written in another directory, and this replica has not recovered since. */
+    boolean hasCopiedData() {
+        return recoveredDirectoryId != directoryId;
     }
 
     void requireLinked() {
@@ -175,7 +186,9 @@ final class ReplicaState implements AutoCloseable {
     }
 
     private long[] getFileValues() {
-        return new long[] {fileEpoch, generations[0], generations[1], generations[2], journalLost ? 1 : 0};
+        return new long[] {
+            fileEpoch, generations[0], generations[1], generations[2], journalLost ? 1 : 0, recoveredDirectoryId
+        };
     }
 
     private void store() {

@@ -190,6 +190,48 @@ class ForeignDataTest {
     }
 
     @Test
+    void shouldNotElectACopyThatContinuesTheJournalOfBothPeers() {
+        replicaSet.saveInputs(3);
+        replicaSet.finishBackgroundWork();
+        installOnLastReplica(replicaSet.runOnCopy(replicaSet.createImages(), () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+        }));
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+        replicas.forEach(TestReplica::crash);
+
+        replicas.forEach(TestReplica::start);
+
+        assertSetResumesOnceTheLastDiskIsEmptied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldElectTheOnlyJournalWithAnEpochIfItIsNoCopyOrAPeerIsEmptied(boolean isCopy) {
+        SimulatedDisk.Image oldImage = replicas.get(0).getDisk().createImage();
+        replicas.forEach(TestReplica::crash);
+        installOnLastReplica(lastReplica.getDisk().createImage());
+        replicaSet.restartAll();
+        SimulatedDisk.Image laggingImage = replicas.get(1).getDisk().createImage();
+        replicaSet.restartAll();
+        replicaSet.saveInputs(3);
+        replicaSet.finishBackgroundWork();
+        replicas.forEach(TestReplica::crash);
+        replicas.get(0).getDisk().restoreImage(oldImage);
+        replicas.get(1).getDisk().restoreImage(laggingImage);
+        if (isCopy) {
+            installOnLastReplica(lastReplica.getDisk().createImage());
+            replicas.get(0).getDisk().wipe();
+        }
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldKeepTheUnsavedEntriesThatItRemoves() {
         TestReplica oldPrimary = replicaSet.waitForPrimary();
         replicaSet

@@ -1,10 +1,12 @@
 package com.wakefield.wex.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +94,20 @@ class ArchiveLinkTest {
                 .isEmpty();
 
         assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 334, message = "is not a directory; mount the archive")
+    void shouldStartAfterTheVolumeIsMountedOverARootThatWasBareAtItsFirstUse() throws IOException {
+        Files.createDirectory(parent);
+        ArchiveLink link = new ArchiveLink(dataDirectory, createRoot(parent));
+        link.prepareArchive().ifPresent(link::linkArchive);
+
+        Files.move(parent, parent.resolveSibling("hidden"));
+        Files.createDirectory(parent);
+
+        assertThatCode(new ArchiveLink(dataDirectory, createRoot(parent))::attachArchive)
+                .doesNotThrowAnyException();
     }
 
     private Path attachArchive() throws IOException {
