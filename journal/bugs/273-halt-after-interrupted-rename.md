@@ -9,8 +9,9 @@ Status: fixed.
 **Cause.** The new symbol took the state that the old one had when the rename was published.
 
 **Fix.** It takes the state that the old symbol's book has when the listing is journaled, or when the day ends. If the two books are in
-different partitions, the command passes the halt on.
+different partitions, the command passes the halt or its end on.
 
 **Test.** `InterruptedCommandsIT.shouldPassAHaltThatFollowsAnInterruptedRenameToTheNewSymbol`.
+`InterruptedCommandsIT.shouldPassAResumptionThatFollowsAnInterruptedRenameToAnotherPartition` covers a `resume OLD`.
 
-**Cost.** None. Across partitions, a `resume OLD` in that interval still leaves the new symbol halted.
+**Cost.** None.

@@ -27,4 +27,4 @@ These were considered and not built:
 `DeliveryWaitTest` covers failovers during the wait. The tester's script allowed a command 150 s, less than its reader needs, so it was rerun with 400 s.
 
 **Cost.** A connected member that does not read, or never answers a TestRequest, delays `next-day` by up to twice 300 s and one failure.
-A member that is not connected still cannot get the old day's reports afterwards; see [bug 295](295-next-day-discards-native-reports.md).
+[Bug 324](324-reports-of-an-earlier-day.md) covers a member that is not connected.

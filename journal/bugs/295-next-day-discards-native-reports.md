@@ -17,6 +17,4 @@ so that the warning names members that are not connected. [Bug 313](313-gateway-
 
 **Cost.** A descriptor for each member that has not closed its old connection: for 15 s if it is silent, and at most an hour.
 
-**Limit.** A native or FIX session that is not connected at `next-day` cannot get the old day's reports afterwards. Release fbfc45e did not
-promise that: its `docs/trading-day.md` says that report and FIX sequence numbers "start afresh", and that "a native login must name the new day".
-The fills are in that day's `trades.csv`. A connected reader that lags through both waits also loses the rest, after a failure that names it.
+[Bug 324](324-reports-of-an-earlier-day.md) covers a reader that is not connected at `next-day`, or lags through both waits.

@@ -1,21 +1,25 @@
 # Bug 315: a command that fails after the end of the day takes effect
 
-Status: open. After the end of the day, `publish-config` and the commands for credentials and operators still fail but take effect, and
-no audit trail has them. `InterruptedCommandsIT.shouldAuditOrRefuseARotationAfterTheEndOfTheDay` is the expected failure.
+Status: fixed.
 
 **Found by.** An independent tester of the wait for readers in `next-day`.
 
-**Symptom.** `set-reference-price`, `rename-symbol` and `delist-symbol` failed during that wait, but were in force on the new day, and in no
-audit trail.
+**Symptom.** During that wait, commands failed after their whole `--timeout`, but were in force on the new day, and in no audit trail.
+Maintenance commands succeeded with an incomplete audit trail, and `wex cluster start` published edits without a record.
 
-**Cause.** A command publishes its files before it journals them, and only the journal knew that the day had ended. The wait made that
-interval last minutes.
+**Cause.** A command publishes its files before it journals them, and an ended journal refused everything.
 
-**Fix.** A command asks the primaries first, and changes nothing if the day has ended. Commands that can revoke a secret still publish, and
-so does `publish-config`, which may be needed to correct a file that stops `next-day`. Those, and a command that the end of the day
-overtakes, fail as incomplete, and are audited only by their repeat.
+**Fix.** Commands for symbols, members and limits ask the primaries first, and change nothing if the day has ended. Revocations must stay
+possible, and so must `publish-config`, which can correct a file that stops `next-day`. So the record of a change that is already in force is
+bound to no day, and an ended journal takes it, with those of its inputs that cause no output: kill switches and reference prices.
 
-**Test.** `InterruptedCommandsIT.shouldRefuseChangesWithoutPublishingThemOnceTheDayHasEnded`. The test of bug 30 needed this bug to publish
-its listing and rename, and now publishes the same files directly.
+`next-day` reads the audit trail and the kill switches under its reservation of a revision. A command that has written to an ended journal then
+reserves a higher one. Either `next-day` loses its reservation and reads again, or the command finds the new day and journals its record there.
 
-**Cost.** One more round trip for those commands, or a second while a partition is down.
+**Test.** In `InterruptedCommandsIT`: `shouldRefuseChangesWithoutPublishingThemOnceTheDayHasEnded`, `shouldAuditOrRefuseARotationAfterTheEndOfTheDay`,
+`shouldCompleteAndAuditRevocationsEditsAndMaintenanceAfterTheEndOfTheDay` and `shouldJournalAPublishedChangeOnTheDayThatHasOvertakenIt`.
+`ConfigDistributionTest.shouldPlanTheNextDayAgainAfterAFenceAndReportItToALaterFence` and
+`OperatorCommandsTest.shouldJournalOnlyInputsWithoutOutputForAChangeAfterTheEndOfTheDay` cover the two mechanisms.
+
+**Cost.** One more round trip for the refused commands, and three more for the others after the end of the day. A command that is overtaken by a
+day with fewer partitions is audited, but fails because the removed ones do not answer.

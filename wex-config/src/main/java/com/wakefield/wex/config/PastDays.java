@@ -34,7 +34,7 @@ public final class PastDays {
         if (isPastDay(directory)) {
             throw new InputException(
                     directory,
-                    "this trading day has ended and is read-only; 'wex check', 'wex journal' and 'wex admin audit' can read it");
+                    "this trading day has ended and is read-only; 'wex check', 'wex journal', 'wex order reports' and 'wex admin audit' can read it");
         }
     }
 

@@ -267,6 +267,29 @@ class OperatorCommandsTest {
                 .hasMessageContaining("has ended");
     }
 
+    @Test
+    void shouldJournalOnlyInputsWithoutOutputForAChangeAfterTheEndOfTheDay() {
+        executeCommand(11, 0, MarketCommand.forMarket(MarketCommand.Action.CLOSE));
+        executeCommand(ReservedCommandIds.END_OF_DAY, 0);
+        String memberName = config.accounts().get(0).member();
+        List<MarketCommand> commands = List.of(
+                new MarketCommand(MarketCommand.Action.BLOCK, memberName),
+                new MarketCommand(MarketCommand.Action.HALT, "ACME"),
+                MarketCommand.forMarket(MarketCommand.Action.OPEN));
+        MarketOperations.PartitionStatus oldStatus = callPrimary(MarketOperations.READ_STATUS, new Empty());
+        Command change = new Command(12, MarketOperations.ANY_DAY, "change", 0, commands);
+
+        assertThat(callPrimary(MarketOperations.EXECUTE, change).ended()).isTrue();
+        replacePrimary();
+        assertThat(callPrimary(MarketOperations.EXECUTE, change).ended()).isTrue();
+
+        MarketOperations.PartitionStatus status = callPrimary(MarketOperations.READ_STATUS, new Empty());
+        assertThat(status.listBlockedMembers(config)).containsExactly(memberName);
+        assertThat(status.symbols()).isEqualTo(oldStatus.symbols());
+        assertThat(status.marketStatus()).isEqualTo(oldStatus.marketStatus());
+        assertThat(readAuditTrail()).extracting(AuditRecord::text).containsOnlyOnce("change");
+    }
+
     private void executeCommand(long commandId, long configRevision, MarketCommand... commands) {
         callPrimary(
                 MarketOperations.EXECUTE, new Command(commandId, TRADING_DAY, "", configRevision, List.of(commands)));

@@ -32,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
@@ -52,6 +53,13 @@ final class CommandService {
      * Keeps the comparison out of a failover, and gives the command that has changed the files time to journal them.
      */
     private static final long COMPARISON_DELAY_NS = SECONDS.toNanos(2);
+
+    /**
+     * These cause no report or feed event in a closed market, so they may follow the end of the day. The next day takes
+     * the reference data and the halts of renamed symbols from the files.
+     */
+    private static final Set<MarketCommand.Action> ACTIONS_WITHOUT_OUTPUT =
+            Set.of(MarketCommand.Action.BLOCK, MarketCommand.Action.UNBLOCK, MarketCommand.Action.SET_REFERENCE_PRICE);
 
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
@@ -167,22 +175,26 @@ final class CommandService {
 
     private CompletableFuture<Outcome> executeCommand(String operator, Command command) {
         MatchingEngine engine = getPrimaryState().getEngine();
-        if (command.tradingDay() != tradingDay) {
+        if (command.tradingDay() != tradingDay && command.tradingDay() != MarketOperations.ANY_DAY) {
             throw new OperationException("the trading day is " + tradingDay + ", not " + command.tradingDay());
         }
+        boolean hasEnded = engine.hasCommand(ReservedCommandIds.END_OF_DAY);
         if (engine.hasCommand(command.commandId())) {
-            return CompletableFuture.completedFuture(new Outcome(List.of()));
+            return CompletableFuture.completedFuture(new Outcome(List.of(), hasEnded));
+        }
+        if (hasEnded && command.tradingDay() != MarketOperations.ANY_DAY) {
+            throw new OperationException("trading day " + tradingDay + " has ended; run 'wex admin next-day'");
         }
         requireExecutable(command, engine);
         PendingCommand pending = new PendingCommand(
                 command.commandId(),
                 replica.getServingEpoch(),
                 new ArrayDeque<>(),
-                encodeInputs(operator, command),
-                new Outcome(new ArrayList<>()),
+                encodeInputs(operator, command, hasEnded),
+                new Outcome(new ArrayList<>(), hasEnded),
                 new CompletableFuture<>());
         pendingCommand = pending;
-        if (command.configRevision() == 0) {
+        if (command.configRevision() == 0 || hasEnded) {
             stepTimer.schedule(0);
         } else {
             compareReferenceData((status, differences) -> {
@@ -194,9 +206,6 @@ final class CommandService {
     }
 
     private void requireExecutable(Command command, MatchingEngine engine) {
-        if (engine.hasCommand(ReservedCommandIds.END_OF_DAY)) {
-            throw new OperationException("trading day " + tradingDay + " has ended; run 'wex admin next-day'");
-        }
         if (command.text().length() > MarketOperations.MAX_TEXT_LENGTH) {
             throw new OperationException("the command exceeds " + MarketOperations.MAX_TEXT_LENGTH + " characters");
         }
@@ -215,14 +224,16 @@ final class CommandService {
         }
     }
 
-    private static Queue<DirectBuffer> encodeInputs(String operator, Command command) {
+    private static Queue<DirectBuffer> encodeInputs(String operator, Command command, boolean hasEnded) {
         Queue<DirectBuffer> inputs = new ArrayDeque<>();
         try {
             for (MarketCommand marketCommand : command.marketCommands()) {
                 if (marketCommand.action() == MarketCommand.Action.RENUMBER) {
                     throw new IllegalArgumentException("only the start of a day can renumber");
                 }
-                inputs.add(marketCommand.encodeInput());
+                if (!hasEnded || ACTIONS_WITHOUT_OUTPUT.contains(marketCommand.action())) {
+                    inputs.add(marketCommand.encodeInput());
+                }
             }
         } catch (IllegalArgumentException e) {
             throw new OperationException("invalid command: " + e.getMessage(), e);

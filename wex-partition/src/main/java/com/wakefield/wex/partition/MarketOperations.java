@@ -26,23 +26,39 @@ public final class MarketOperations {
     public static final int MAX_TEXT_LENGTH = 1_000_000;
 
     /**
+     * The {@code tradingDay} of a command that records a change which outlasts the day and is already in force. The
+     * current journal takes it, also after the end of its day.
+     */
+    public static final int ANY_DAY = 0;
+
+    /**
      * One invocation of {@code wex admin}.
      *
+     * @param tradingDay as YYYYMMDD, or {@link #ANY_DAY}
      * @param text what the audit trail shows
      * @param configRevision if not 0, the primary first journals the {@link ReferenceData} of this revision or a later
      *     one
      */
     public record Command(
-            long commandId, int tradingDay, String text, long configRevision, List<MarketCommand> marketCommands) {}
+            long commandId, int tradingDay, String text, long configRevision, List<MarketCommand> marketCommands) {
+        public Command withTradingDay(int newTradingDay) {
+            return new Command(commandId, newTradingDay, text, configRevision, marketCommands);
+        }
+    }
 
-    /** The result of a journaled command: the differences from the files that the matcher could not adopt. */
-    public record Outcome(List<String> remainingDifferences) {}
+    /**
+     * The result of a journaled command.
+     *
+     * @param remainingDifferences those from the files that the matcher could not adopt
+     * @param ended whether the command may follow the end of the day in the journal
+     */
+    public record Outcome(List<String> remainingDifferences, boolean ended) {}
 
     /**
      * A partition's state after the journal up to {@code position}.
      *
      * @param canceling whether a mass cancel, a kill switch or the close is still canceling orders
-     * @param ended whether the journal has the end of the day, after which it takes no command
+     * @param ended whether the journal has the end of the day, after which it takes only commands for {@link #ANY_DAY}
      */
     public record PartitionStatus(
             int tradingDay,

@@ -64,7 +64,7 @@ final class ArchiveLink {
         ArchiveLocation.requireMounted(disk);
         try {
             if (Files.exists(link) && root.isPresent()) {
-                requireDirectoryUnder(root.get().nodeDirectory());
+                requireOwnArchiveOrDirectoryUnder(root.get().nodeDirectory());
             }
             if (Files.isSymbolicLink(link)) {
                 claimArchive(root.map(ArchiveRoot::nodeDirectory).orElse(link.toRealPath()));
@@ -160,13 +160,21 @@ final class ArchiveLink {
         return new UncheckedIOException("cannot link " + link + " to an archive of its own: " + cause, cause);
     }
 
-    private void requireDirectoryUnder(Path parent) throws IOException {
-        if (!Files.isDirectory(parent) || !link.toRealPath().startsWith(parent.toRealPath())) {
+    private void requireOwnArchiveOrDirectoryUnder(Path parent) throws IOException {
+        if (Files.isDirectory(parent) && link.toRealPath().startsWith(parent.toRealPath())) {
+            return;
+        }
+        // Refusing its own archive would let one edit of archive_root keep every replica from starting.
+        if (!readOwner(link).equals(describeOwner())) {
             throw new InputException(
                     link,
                     "is not under " + parent
                             + ", which archive_root requires; move the archive there and update the link");
         }
+        LOG.warn(
+                "{} stays the archive until the next trading day, although it is not under {}",
+                link.toRealPath(),
+                parent);
     }
 
     private void claimArchive(Path parent) throws IOException {

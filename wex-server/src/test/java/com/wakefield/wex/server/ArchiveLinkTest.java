@@ -42,9 +42,19 @@ class ArchiveLinkTest {
     }
 
     @Test
-    void shouldRefuseALinkToAnotherArchiveRootOrToAMissingDirectory() throws IOException {
+    void shouldKeepItsOwnArchiveUnderAnotherArchiveRoot() throws IOException {
         Path archive = attachArchive();
-        assertThatThrownBy(() -> new ArchiveLink(dataDirectory, createRoot(parent.resolve("other"))).attachArchive())
+        parent = Files.createDirectory(dataDirectory.resolve("other"));
+        Files.createFile(parent.resolve(ArchiveRoot.MARKER_FILE_NAME));
+
+        assertThat(attachArchive()).isEqualTo(archive);
+    }
+
+    @Test
+    void shouldRefuseALinkToAnotherArchiveRootOrToAMissingDirectory(@TempDir Path copy) throws IOException {
+        Path archive = attachArchive();
+        Files.createSymbolicLink(copy.resolve(SegmentArchiver.DIRECTORY_NAME), archive);
+        assertThatThrownBy(() -> new ArchiveLink(copy, createRoot(parent.resolve("other"))).attachArchive())
                 .hasMessageContaining("which archive_root requires");
 
         IoUtil.delete(archive.toFile(), false);

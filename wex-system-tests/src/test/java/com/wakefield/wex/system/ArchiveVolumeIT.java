@@ -45,6 +45,28 @@ class ArchiveVolumeIT extends SystemTestBase {
     }
 
     @Test
+    void shouldRestartAfterAChangeOfTheArchiveRootAndUseItOnTheNextDay() throws IOException {
+        createCluster(OPTIONS);
+        runWex("cluster stop --dir D");
+        runShell("mkdir old new && sed -i \"1i archive_root = '$PWD/old'\" D/cluster.toml");
+        runWex("cluster start --dir D");
+        for (int index = 0; index < 3; index++) {
+            waitForFile("D/data/replica-0-" + index + "/archive");
+        }
+        runShell("sed -i \"/^archive_root/c archive_root = '$PWD/new'\" D/cluster.toml");
+        runWex("admin publish-config --dir D");
+
+        runWex("cluster stop --dir D");
+        runWex("cluster start --dir D");
+
+        assertThat(workingDirectory.resolve(LINK)).startsWith(workingDirectory.resolve("old"));
+        runWex("admin close --dir D");
+        runWex("admin next-day --dir D " + formatNextDay());
+        waitForFile(LINK);
+        assertThat(workingDirectory.resolve(LINK)).startsWith(workingDirectory.resolve("new"));
+    }
+
+    @Test
     void shouldNotStartAReplicaWhoseLinkedArchiveIsNotMounted() throws IOException {
         createCluster(OPTIONS);
         runShell("mkdir volume && ln -s $PWD/volume " + LINK);

@@ -20,7 +20,6 @@ import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.server.MaintenanceOperations;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,7 +85,6 @@ class InterruptedCommandsIT extends SystemTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 315, message = "the audit trails of both days, after a rotation that took effect")
     void shouldAuditOrRefuseARotationAfterTheEndOfTheDay() {
         startCluster(1);
         runAdmin("close");
@@ -113,6 +111,58 @@ class InterruptedCommandsIT extends SystemTestBase {
         assertThat(auditTrails.contains("rotate-credential"))
                 .as("the audit trails of both days, after a rotation that took %s", isRotated ? "effect" : "no effect")
                 .isEqualTo(isRotated);
+    }
+
+    @Test
+    void shouldCompleteAndAuditRevocationsEditsAndMaintenanceAfterTheEndOfTheDay() {
+        startCluster(1);
+        runAdmin("close");
+        endDayInJournal();
+        Path auditFile =
+                workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/audit.txt");
+        Path symbolsFile = workingDirectory.resolve("D/symbols.csv");
+        TextFiles.write(symbolsFile, TextFiles.read(symbolsFile) + "NEWCO,5,1,0\n");
+        List<String> commands = List.of(
+                "publish-config",
+                "rotate-credential native-1",
+                "disable-member member-2",
+                "restart gateway-0",
+                "add-operator second",
+                "remove-operator second");
+
+        commands.forEach(command -> runAdmin(command + " --operator admin"));
+        runAdmin("next-day " + firstDay.plusDays(1));
+
+        assertThat(auditFile).content().containsSubsequence(commands);
+        assertThat(runAdmin("status")).contains("member-2");
+        runAdmin("open");
+        enterFirstOrder("order enter --dir D --session native-1 buy 1 NEWCO 5");
+    }
+
+    @Test
+    void shouldJournalAPublishedChangeOnTheDayThatHasOvertakenIt() throws IOException {
+        startCluster(2);
+        runAdmin("close");
+        copyClusterDirectory("desk");
+        // After this crash, two replicas of each partition store the change, but none becomes a primary to journal it.
+        killNodes(findNodes(node -> node.get("name").asText().matches("replica-.-[01]")));
+        for (String name : List.of("replica-0-1", "replica-1-1")) {
+            WexProcess replica = startWex("node --dir D --name " + name);
+            replica.waitWhileRunning(() -> replica.readErrors().contains("loaded the state"));
+        }
+        WexProcess command = startWex("admin disable-member member-2 --dir desk --timeout 600");
+        command.waitWhileRunning(() -> command.readErrors().contains("these nodes get the change only"));
+        List<JsonNode> commandProcess =
+                List.of(parseJson("{\"pid\": " + command.getHandle().pid() + "}"));
+        sendSignal("STOP", commandProcess);
+        runWex("cluster start --dir D");
+        runAdmin("next-day " + firstDay.plusDays(1));
+
+        sendSignal("CONT", commandProcess);
+
+        command.expectSuccess();
+        assertThat(runAdmin("audit")).containsPattern("admin +- +disable-member member-2");
+        assertThat(runAdmin("status").lines().skip(1)).allMatch(row -> row.contains("member-2"));
     }
 
     @Test
@@ -194,21 +244,26 @@ class InterruptedCommandsIT extends SystemTestBase {
     void shouldPassAHaltThatFollowsAnInterruptedRenameToTheNewSymbol(boolean changesPartition) {
         startCluster(changesPartition ? 2 : 1);
         runAdmin("close");
-        Listing renamed = loadClusterConfig().listings().get(1);
-        runAdmin("delist-symbol ZETA");
-        try (AdminClient client = createClient()) {
-            client.publishConfig(draft -> {
-                        SymbolsFile.write(draft.path().resolve(SymbolsFile.NAME), List.of(renamed));
-                        RenamedSymbolsFile.write(draft.path(), List.of(new Rename("ACME", "ZETA", false)));
-                    })
-                    .requireComplete();
-        }
+        publishRenameToDelistedSymbol(false);
 
         runAdmin("halt ACME");
         runAdmin("rename-symbol ACME ZETA");
         runAdmin("open");
 
         startWex("order enter --dir D buy 1 ZETA 10").expectFailure("halted");
+    }
+
+    @Test
+    void shouldPassAResumptionThatFollowsAnInterruptedRenameToAnotherPartition() {
+        startCluster(2);
+        runAdmin("halt ACME");
+        runAdmin("close");
+        publishRenameToDelistedSymbol(true);
+
+        runAdmin("resume ACME");
+        runAdmin("rename-symbol ACME ZETA");
+
+        assertThat(runAdmin("status")).doesNotContain("ZETA");
     }
 
     @Test
@@ -418,6 +473,19 @@ class InterruptedCommandsIT extends SystemTestBase {
         TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\nZETA,10\n");
         createCluster("--sessions 3 --symbols listed.csv --set reserved_orders=1000 --partitions " + partitionCount);
         firstDay = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+    }
+
+    /** Does what a rename of ACME to ZETA does that is killed before it is journaled. */
+    private void publishRenameToDelistedSymbol(boolean isHalted) {
+        Listing renamed = loadClusterConfig().listings().get(1);
+        runAdmin("delist-symbol ZETA");
+        try (AdminClient client = createClient()) {
+            client.publishConfig(draft -> {
+                        SymbolsFile.write(draft.path().resolve(SymbolsFile.NAME), List.of(renamed));
+                        RenamedSymbolsFile.write(draft.path(), List.of(new Rename("ACME", "ZETA", isHalted)));
+                    })
+                    .requireComplete();
+        }
     }
 
     /** Does what a {@code next-day} does that is killed before it publishes the new day. */

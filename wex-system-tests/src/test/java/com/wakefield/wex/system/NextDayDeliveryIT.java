@@ -97,6 +97,32 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
+    void shouldNameAReaderThatDisconnectsWithItsLastReportsInTheSendQueue() throws IOException {
+        createCluster("--publishers 1 --sessions 2");
+        createFills(SEND_BUFFER_FILL_COUNT);
+        Path undeliveredFile = getUndeliveredFile();
+        List<JsonNode> publishers = waitForNodes(1, hasField("kind", "publisher"));
+        SessionOptions options = createOptions("drop-copy-1");
+        runWex("admin close --dir D");
+        // The paused publisher starts the wait first, because the reader stalls and then sends no heartbeats.
+        sendSignal("STOP", publishers);
+        WexProcess nextDay = startNextDay("");
+
+        try (EventLoop loop = new EventLoop(new SystemPlatform())) {
+            waitForProgressOrExit(nextDay);
+            try (TradingSession session = new TradingSession(loop, options, new FillCounter(0))) {
+                loop.runUntil(session::isLoggedIn, 0);
+                nextDay.waitWhileRunning(() -> nextDay.readErrors().contains("waiting for 2 readers"));
+            }
+        } finally {
+            sendSignal("CONT", publishers);
+        }
+
+        nextDay.expectSuccess();
+        assertThat(undeliveredFile).content().contains("drop-copy-1: ");
+    }
+
+    @Test
     void shouldDeliverAllFillsIfTheGatewayExitsAfterNextDay() {
         createCluster("--sessions 2");
         int expectedCount = createFills(SEND_BUFFER_FILL_COUNT);
@@ -151,6 +177,20 @@ class NextDayDeliveryIT extends SystemTestBase {
             assertThat(reader.getMatchNumbers()).hasSize(fillCount / 2);
         }
         assertThat(startNextDay("--partitions 1").expectSuccess().readErrors()).doesNotContain("discards");
+    }
+
+    @Test
+    void shouldAwaitAndNameTheReadersOfARemovedPartitionsFailedPublisher() {
+        createCluster("--partitions 2 --publishers 2 --sessions 2 --set reserved_orders=1000");
+        Path undeliveredFile = getUndeliveredFile();
+        runWex("admin close --dir D");
+        killNodes(waitForNodes(1, hasField("name", "publisher-1-0")));
+        String expectedReader = "the ITCH readers of publisher-1-0";
+
+        startNextDay("--partitions 1 --delivery-timeout 1").expectFailure("repeat the command", expectedReader);
+        startNextDay("--partitions 1 --delivery-timeout 10").expectSuccess();
+
+        assertThat(undeliveredFile).content().contains(expectedReader);
     }
 
     @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
  */
 class OverlappingCommandsIT extends SystemTestBase {
     private static final int DAY_COUNT = 3;
+    private static final int RECOVERY_COUNT = 3;
     private static final int GROUP_SIZE = 3;
     private static final List<String> DIRECTORIES = List.of("D", "desk-1", "desk-2");
 
@@ -40,6 +41,7 @@ class OverlappingCommandsIT extends SystemTestBase {
     private static final Map<String, List<KillStep>> MAINTENANCE_STEPS = Map.of(
             "add-node", TOPOLOGY_STEPS,
             "replace", TOPOLOGY_STEPS,
+            "recover-partition", List.of(KillStep.NONE, KillStep.PREPARED, KillStep.MOVED, KillStep.RESUMING),
             "restart", List.of(KillStep.NONE, KillStep.LEAVING, KillStep.STARTED),
             "drain", List.of(KillStep.NONE, KillStep.LEAVING),
             "handover", List.of(KillStep.NONE, KillStep.LEAVING));
@@ -53,7 +55,10 @@ class OverlappingCommandsIT extends SystemTestBase {
         STORED,
         EXPORTING,
         LEAVING,
-        STARTED
+        STARTED,
+        PREPARED,
+        MOVED,
+        RESUMING
     }
 
     private record Invocation(
@@ -121,6 +126,43 @@ class OverlappingCommandsIT extends SystemTestBase {
         assertThat(loadClusterConfig().getReplicas(0).get(1).host()).isEqualTo("127.0.0.2");
         runWex("order enter --dir D --session 1 buy 1 NEW 10");
         assertThat(runWex("order enter --dir D --session 2 sell 1 ACME 10")).contains("filled ");
+    }
+
+    @Test
+    void shouldApplyEachRecoveryOnceAndKeepTheTrades() throws IOException {
+        TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\nZETA,10\n");
+        createCluster("--partitions 2 --sessions 3 --symbols listed.csv --set reserved_orders=1000");
+        copyClusterDirectory("desk-1");
+        copyClusterDirectory("desk-2");
+        runWex("order enter --dir D --session 1 buy 1 ZETA 10");
+
+        for (int number = 1; number <= RECOVERY_COUNT; number++) {
+            runWex("order enter --dir D --session 1 buy 2 ACME 10");
+            runWex("order enter --dir D --session 2 sell 1 ACME 10");
+            // A recovery may void the last entries before the crash, which must not be those of the trade.
+            runWex("admin resume --dir D ZETA");
+            killNodes(findNodes(hasField("partition", 0)));
+            String report =
+                    runWex("admin recover-partition --dir D --partition 0").strip();
+            String recover = "recover-partition --partition 0 " + report.substring(report.lastIndexOf("--confirm"));
+
+            // The failures are repeated in this order, so the third command finds partition 0 running.
+            runTogether(List.of(recover, recover, "add-member added-" + number)).forEach(this::repeatCommand);
+
+            waitForNodes(7, hasField("ready", true));
+            assertThat(runWex("admin audit --dir D")).containsOnlyOnce("--confirm " + number + ":");
+            assertThat(runWex("order enter --dir D --session 2 sell 1 ACME 10 --time-in-force ioc"))
+                    .containsPattern("symbol_sequence=" + number + "\\d{11}")
+                    .doesNotContain("filled ");
+            assertThat(loadClusterConfig().accounts())
+                    .filteredOn(Account::member, "added-" + number)
+                    .hasSize(2);
+        }
+
+        assertThat(runWex("order enter --dir D --session 2 sell 1 ZETA 10")).contains("filled ");
+        Path tradesFile = workingDirectory.resolve(runWex("admin close --dir D").strip());
+        assertThat(tradesFile).content().hasLineCount(RECOVERY_COUNT + 2);
+        assertThat(runWex("check --dir D")).contains("Result: clean");
     }
 
     private void changeOpenMarket(int dayNumber) {
@@ -220,7 +262,7 @@ class OverlappingCommandsIT extends SystemTestBase {
         List<Invocation> invocations = new ArrayList<>();
         for (String arguments : commands) {
             String name = arguments.split(" ", 2)[0];
-            boolean startsNodes = name.matches("add-node|replace|restart");
+            boolean startsNodes = name.matches("add-node|replace|restart|recover-partition");
             String directory = startsNodes ? "D" : DIRECTORIES.get(random.nextInt(DIRECTORIES.size()));
             List<KillStep> killSteps = MAINTENANCE_STEPS.getOrDefault(name, CONFIG_STEPS);
             KillStep killStep = killSteps.get(random.nextInt(killSteps.size()));
@@ -256,6 +298,10 @@ class OverlappingCommandsIT extends SystemTestBase {
             // A node logs each request that takes it out of service.
             case LEAVING -> hasNewEntry(workingDirectory.resolve("D/logs"), ".*", invocation);
             case STARTED -> hasNewEntry(workingDirectory.resolve("D/run"), ".*", invocation);
+            case PREPARED ->
+                hasNewEntry(workingDirectory.resolve("D/data/replica-0-0"), "replaced-by\\.txt", invocation);
+            case MOVED -> hasNewEntry(workingDirectory.resolve("D/data"), ".*before-recovery-.*", invocation);
+            case RESUMING -> hasNewEntry(workingDirectory.resolve("D/logs"), "replica-0-.*", invocation);
             case DRAFTED -> hasNewEntry(directory, "config\\.draft.*", invocation);
             case ACCEPTED -> hasNewEntry(workingDirectory.resolve("D"), "config\\.accepted-by-.*", invocation);
             case STORED -> hasNewEntry(workingDirectory.resolve("D"), "config\\.published", invocation);

@@ -74,6 +74,10 @@ public final class AdminClient implements AutoCloseable {
         return configClient.publishLocalFiles(edited, matchers.contradictConfig(getConfig()), matchers::addChecks);
     }
 
+    int fenceNextDay() {
+        return configClient.fenceNextDay();
+    }
+
     void finishInterruptedChange() {
         configClient.finishInterruptedChange();
     }

@@ -8,6 +8,7 @@ import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.PastDays;
+import com.wakefield.wex.partition.MarketOperations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -100,7 +101,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     /** Journals {@code commands}, which may be none, with this command line and its operator. */
     protected final void journalCommands(AdminClient client, List<MarketCommand> commands) {
-        new Primaries(client).executeCommands(formatCommandLine(), 0, commands);
+        new Primaries(client).executeCommands(formatCommandLine(), commands);
         printProgress("every partition has journaled: " + formatCommandLine());
     }
 
@@ -109,7 +110,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
      */
     protected final void recordCommand(AdminClient client) {
         try {
-            new Primaries(client).executeCommands(formatCommandLine(), 0, List.of());
+            new Primaries(client).recordChange(formatCommandLine(), 0, List.of());
         } catch (OperationException e) {
             printProgress("warning: the command has succeeded, but the audit trail is incomplete: " + e.getMessage());
         }
@@ -131,7 +132,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         changeConfigUnconditionally(client, editor, commands);
     }
 
-    /** Like {@link #changeConfig}, but publishes the change even if an ended journal then refuses its audit record. */
+    /** Like {@link #changeConfig}, but also after the end of the day, when a secret must still be revocable. */
     protected final void changeConfigUnconditionally(
             AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
         finishChange(client, client.publishConfig(editor), List.of(commands));
@@ -157,7 +158,8 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     private void recordFailure(AdminClient client) {
         try {
-            new Primaries(client).recordInAvailablePartitions(formatCommandLine() + " (failed)");
+            new Primaries(client)
+                    .recordInAvailablePartitions(formatCommandLine() + " (failed)", MarketOperations.ANY_DAY);
         } catch (OperationException e) {
             printProgress("warning: " + e.getMessage());
         }

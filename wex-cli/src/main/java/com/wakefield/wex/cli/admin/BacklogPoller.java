@@ -15,6 +15,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,6 +23,8 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +45,9 @@ final class BacklogPoller {
     private final ClusterConfig config;
     private final StreamEnds streamEnds;
     private final List<NodeConfig> removedPublishers;
+
+    private final Set<NodeConfig> failedPublishers = new HashSet<>();
+    private final Set<String> reportedReaders = new HashSet<>();
 
     enum State {
         COMPLETE,
@@ -67,6 +73,9 @@ final class BacklogPoller {
                 .callPrimaries(DeliveryOperations.READ_STREAM_ENDS, new DeliveryOperations.Sessions(sessions));
         this.streamEnds = new StreamEnds(Primaries.requireAll(ends).values().stream()
                 .flatMap(reply -> reply.ends().stream())
+                // On a date that has begun again, every stream starts with a notice.
+                .filter(end -> config.getFirstRecoveryNumber() == 0
+                        || end.lastReportSequence() != Recoveries.moveCounter(1, config.getFirstRecoveryNumber()))
                 .toList());
     }
 
@@ -84,6 +93,7 @@ final class BacklogPoller {
         replies.values().removeIf(reply -> reply.dayCounter() < dayCounter);
 
         List<Delivery> deliveries = describeAccounts(replies);
+        deliveries.forEach(delivery -> reportedReaders.add(delivery.reader()));
         deliveries.add(describeGateways(replies));
         for (int shard = 0; shard < config.getFixShardCount(); shard++) {
             deliveries.add(describeShard(shard, replies));
@@ -96,22 +106,57 @@ final class BacklogPoller {
         return Optional.of(deliveries);
     }
 
+    /**
+     * Returns the usernames of the sessions and drop copies that have reports, and whose state no poll has returned.
+     */
+    List<String> listUnconfirmedReaders() {
+        Set<Integer> sessions = findSessionsWithReports();
+        Map<Integer, String> membersBySession = new HashMap<>(config.removedSessions());
+        config.accounts().forEach(account -> membersBySession.put(account.session(), account.member()));
+        membersBySession.keySet().retainAll(sessions);
+        return config.accounts().stream()
+                .filter(account -> switch (account.protocol()) {
+                    case DROP_COPY, FIX_DROP_COPY -> membersBySession.containsValue(account.member());
+                    default -> sessions.contains(account.session());
+                })
+                .map(account -> account.credentials().username())
+                .filter(reader -> !reportedReaders.contains(reader))
+                .toList();
+    }
+
+    private Set<Integer> findSessionsWithReports() {
+        return streamEnds.ends().stream().map(StreamEnd::session).collect(toSet());
+    }
+
     /** No publisher serves the session of a removed partition on the next day. */
     private List<Delivery> pollRemovedItchReaders() {
         Map<String, List<ItchReaderState>> statesByReader = new TreeMap<>();
-        client.callNodes(removedPublishers, DeliveryOperations.POLL_ITCH_READERS, new Empty())
-                .replies()
-                .forEach((node, reply) -> {
-                    for (ItchReaderState state : reply.readers()) {
-                        String reader = state.username() + " in the ITCH session of partition " + node.partition();
-                        statesByReader
-                                .computeIfAbsent(reader, unused -> new ArrayList<>())
-                                .add(state);
-                    }
-                });
-        return statesByReader.entrySet().stream()
-                .map(entry -> describeItchReader(entry.getKey(), entry.getValue()))
-                .toList();
+        Map<NodeConfig, DeliveryOperations.ItchReaders> replies = client.callNodes(
+                        removedPublishers, DeliveryOperations.POLL_ITCH_READERS, new Empty())
+                .replies();
+        replies.forEach((node, reply) -> {
+            for (ItchReaderState state : reply.readers()) {
+                String reader = state.username() + " in the ITCH session of partition " + node.partition();
+                statesByReader
+                        .computeIfAbsent(reader, unused -> new ArrayList<>())
+                        .add(state);
+            }
+        });
+        List<Delivery> deliveries = new ArrayList<>();
+        statesByReader.forEach((reader, states) -> deliveries.add(describeItchReader(reader, states)));
+        removedPublishers.forEach(node -> deliveries.add(describeRemovedPublisher(node, replies.keySet())));
+        return deliveries;
+    }
+
+    /** The readers of a failed publisher count as lagging once, which gives them time to move to one that answers. */
+    private Delivery describeRemovedPublisher(NodeConfig publisher, Set<NodeConfig> answeringPublishers) {
+        State state = State.COMPLETE;
+        if (!answeringPublishers.contains(publisher)) {
+            boolean hasAlternative =
+                    answeringPublishers.stream().anyMatch(other -> other.partition() == publisher.partition());
+            state = hasAlternative && failedPublishers.add(publisher) ? State.LAGGING : State.ABSENT;
+        }
+        return new Delivery("the ITCH readers of " + publisher.name(), state, "no reply from that publisher");
     }
 
     private static Delivery describeItchReader(String reader, List<ItchReaderState> states) {
@@ -127,14 +172,19 @@ final class BacklogPoller {
                 .filter(reply -> reply.getKey().kind() != NodeKind.PUBLISHER)
                 .flatMap(reply -> reply.getValue().backlogs().stream())
                 .collect(groupingBy(Backlog::reader));
-        Set<Integer> sessionsWithReports =
-                streamEnds.ends().stream().map(StreamEnd::session).collect(toSet());
+        Set<Integer> sessionsWithReports = findSessionsWithReports();
         List<Delivery> deliveries = new ArrayList<>();
         for (Account account : config.accounts()) {
             String reader = account.credentials().username();
             List<Backlog> backlogs = backlogsBySession.get(account.session());
             if (backlogs != null) {
                 Backlog backlog = Collections.min(backlogs, MOST_CURRENT_FIRST);
+                if (backlog.count() == 0
+                        && !backlog.connected()
+                        && !account.protocol().isFix()) {
+                    // The count of a closed native login omits its socket's send queue, so it confirms nothing.
+                    continue;
+                }
                 State state = backlog.connected() ? State.LAGGING : State.ABSENT;
                 String problem = backlog.count() + (account.protocol().isFix() ? " unconfirmed" : " unsent")
                         + " reports, " + (backlog.connected() ? "connected" : "not connected");

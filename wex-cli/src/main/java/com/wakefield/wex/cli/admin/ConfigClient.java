@@ -31,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -156,6 +157,20 @@ final class ConfigClient {
         }
     }
 
+    /**
+     * Reserves a revision, so that a {@link #publishNextDay} whose files no replica has accepted runs its editor again.
+     * Returns the trading day of the latest accepted files.
+     */
+    int fenceNextDay() {
+        try {
+            return parseDay(runBallots(ConfigBallot::findLatestFiles).files()).tradingDay();
+        } catch (OperationException e) {
+            throw new OperationException(
+                    "the change is in force, but too few replicas confirmed that 'wex admin next-day' keeps its audit record; repeat the command",
+                    e);
+        }
+    }
+
     /** Fails as {@link #publishChange} would on a local file that has been edited and not published. */
     void requireNoLocalEdits() {
         requireNoLocalEdits(getVersion().files());
@@ -171,12 +186,17 @@ final class ConfigClient {
     }
 
     private Publication publishFiles(int nextDay, BiFunction<ConfigFiles, Long, ConfigFiles> change) {
+        return runBallots(ballot -> tryPublish(ballot, nextDay, change));
+    }
+
+    /** Repeats {@code attempt} with a new ballot until it has a result. */
+    private <T> T runBallots(Function<ConfigBallot, Optional<T>> attempt) {
         long revision = Math.max(getVersion().getRevision() + 1, System.currentTimeMillis());
         ConfigBallot ballot = new ConfigBallot(client, version.config(), getReplicas(), revision);
         for (int attemptCount = 1; ; attemptCount++) {
-            Optional<Publication> publication = tryPublish(ballot, nextDay, change);
-            if (publication.isPresent()) {
-                return publication.get();
+            Optional<T> result = attempt.apply(ballot);
+            if (result.isPresent()) {
+                return result.get();
             }
             if (attemptCount == MAX_ATTEMPT_COUNT) {
                 throw new OperationException("the change is incomplete, because another change ran at the same time in "

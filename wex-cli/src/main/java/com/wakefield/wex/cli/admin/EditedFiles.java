@@ -36,10 +36,7 @@ public final class EditedFiles {
                         .forEach(file ->
                                 progress.accept("warning: another change has replaced the earlier edits in " + file));
                 Publication publication = client.publishLocalFiles(version, matchers);
-                if (!matchers.hasDayEnded()) {
-                    new Primaries(client).journalChange("publish-config", publication, List.of());
-                }
-                publication.requireComplete();
+                new Primaries(client).journalChange("publish-config", publication, List.of());
                 progress.accept("applied the edited files"
                         + differences
                                 .map(text -> ", which differed from the journals:" + text)

@@ -68,6 +68,16 @@ final class MatcherStatuses {
                         .callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty()));
     }
 
+    /** Like {@link #readAvailable(AdminClient)}, but leaves out the partitions that are on another day. */
+    static MatcherStatuses readAvailableOnSameDay(AdminClient client) {
+        NodeReplies<PartitionStatus> statuses =
+                new Primaries(client).callAvailablePrimaries(MarketOperations.READ_STATUS, new Empty());
+        statuses.replies()
+                .values()
+                .removeIf(status -> status.tradingDay() != client.getConfig().tradingDay());
+        return new MatcherStatuses(statuses);
+    }
+
     private static MatcherStatuses requireSameDay(AdminClient client, NodeReplies<PartitionStatus> statuses) {
         int commandDay = client.getConfig().tradingDay();
         statuses.replies().forEach((primary, status) -> {
@@ -121,14 +131,26 @@ final class MatcherStatuses {
                 .findFirst();
     }
 
-    /** Returns the halts that unfinished renames pass to new symbols of the partitions that have answered. */
+    /**
+     * Returns the halts that unfinished renames pass to new symbols of the partitions that have answered. It resumes a
+     * new symbol that its partition would halt only because the old symbol's book is in another.
+     */
     List<MarketCommand> listInheritedHalts(ClusterConfig config) {
-        List<String> symbols =
+        List<String> haltedSymbols =
                 ReferenceData.listInheritedHalts(config, statuses.replies().values());
-        return config.listings().stream()
-                .filter(listing -> symbols.contains(listing.symbol()) && includesPartition(listing.partition()))
-                .map(listing -> new MarketCommand(MarketCommand.Action.HALT, listing.symbol()))
-                .toList();
+        List<MarketCommand> commands = new ArrayList<>();
+        statuses.replies().forEach((primary, status) -> {
+            List<String> locallyHaltedSymbols = ReferenceData.listInheritedHalts(config, List.of(status));
+            for (Listing listing : config.listings()) {
+                boolean isHalted = haltedSymbols.contains(listing.symbol());
+                if (listing.partition() == primary.partition()
+                        && (isHalted || locallyHaltedSymbols.contains(listing.symbol()))) {
+                    commands.add(new MarketCommand(
+                            isHalted ? MarketCommand.Action.HALT : MarketCommand.Action.RESUME, listing.symbol()));
+                }
+            }
+        });
+        return commands;
     }
 
     /**

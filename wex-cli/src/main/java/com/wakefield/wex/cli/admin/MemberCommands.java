@@ -59,7 +59,6 @@ final class MemberCommands {
                 new Primaries(client)
                         .executeCommands(
                                 "kill-switch " + member + " --release",
-                                0,
                                 List.of(new MarketCommand(Action.UNBLOCK, member)));
             }
             changeConfig(client, editor);

@@ -150,15 +150,18 @@ final class NextDayCommand extends TopologyCommand {
                 waitForReaders(client, initialStatuses.values().stream().allMatch(PartitionStatus::ended));
         Path dayDirectory =
                 client.getDirectory().getPastDayDirectory(client.getConfig().tradingDay());
-        StringWriter auditTrail = new StringWriter();
-        AuditCommand.printAuditTrail(client, new PrintWriter(auditTrail));
-        // This also confirms that the audit trail is not that of a day which another command has begun meanwhile.
-        Map<NodeConfig, PartitionStatus> statuses = primaries.waitForClosedStatuses();
-        int lastTradedDay = requireValidDate(client, statuses);
-        TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
+        int lastTradedDay = requireValidDate(client, primaries.waitForClosedStatuses());
+        keepEarlierAuditTrail(dayDirectory, client.getConfig().getFirstRecoveryNumber());
         recordUndelivered(dayDirectory.resolve(UNDELIVERED_FILE_NAME), undelivered);
 
         Publication publication = client.publishNextDay(tradingDay, draft -> {
+            // The ended journals still record changes. One that follows these reads makes this editor run again.
+            StringWriter auditTrail = new StringWriter();
+            AuditCommand.printAuditTrail(client, new PrintWriter(auditTrail));
+            // This also confirms that the audit trail is not that of a day which another command has begun meanwhile.
+            Map<NodeConfig, PartitionStatus> statuses = primaries.waitForClosedStatuses();
+            TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
+
             ClusterConfig config = draft.loadConfig();
             NextDayPlan plan = new NextDayPlan(config, statuses.values());
             SymbolsFile.write(
@@ -199,7 +202,23 @@ final class NextDayCommand extends TopologyCommand {
                             + "; repeat the command, which waits again and then discards that output:"
                             + MatcherStatuses.formatLines(result.problems()));
         }
+        List<String> unconfirmedReaders = poller.listUnconfirmedReaders();
+        if (!unconfirmedReaders.isEmpty()) {
+            printProgress("these readers are not connected, and no node knows whether they have all reports: "
+                    + String.join(", ", unconfirmedReaders));
+        }
         return result.problems();
+    }
+
+    /**
+     * A date that has begun again, with {@code firstRecoveryNumber} above 0, shares its directory with an earlier day.
+     */
+    private static void keepEarlierAuditTrail(Path dayDirectory, int firstRecoveryNumber) {
+        Path file = dayDirectory.resolve(AuditCommand.FILE_NAME);
+        Path keptFile = dayDirectory.resolve(AuditCommand.FILE_NAME + "." + firstRecoveryNumber);
+        if (firstRecoveryNumber > 0 && Files.exists(file) && Files.notExists(keptFile)) {
+            TextFiles.write(keptFile, TextFiles.read(file));
+        }
     }
 
     private void recordUndelivered(Path file, List<String> undelivered) throws IOException {

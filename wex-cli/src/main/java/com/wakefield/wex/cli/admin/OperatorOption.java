@@ -37,7 +37,8 @@ public final class OperatorOption {
         ConfigVersion version = new ConfigStore(directory).loadPublishedVersion();
         try (AdminClient client = new AdminClient(version, selectOperator(version), timeout)) {
             client.useLocalFiles();
-            new Primaries(client).recordInAvailablePartitions(text);
+            new Primaries(client)
+                    .recordInAvailablePartitions(text, client.getConfig().tradingDay());
         }
     }
 

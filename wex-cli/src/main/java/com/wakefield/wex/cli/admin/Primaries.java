@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.MarketStatus;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +51,11 @@ final class Primaries {
         List<MarketCommand> allCommands = new ArrayList<>(commands);
         if (client.getConfig().getPartitionCount() > 1) {
             // The files that a host first starts on are not validated, and a primary sees only its own books.
-            MatcherStatuses matchers = MatcherStatuses.readAvailable(client);
+            MatcherStatuses matchers = MatcherStatuses.readAvailableOnSameDay(client);
             movedSymbol = matchers.findMovedSymbol(client.getConfig());
             allCommands.addAll(matchers.listInheritedHalts(client.getConfig()));
         }
-        executeCommands(text, movedSymbol.isEmpty() ? publication.files().revision() : 0, allCommands);
+        recordChange(text, movedSymbol.isEmpty() ? publication.files().revision() : 0, allCommands);
         publication.requireComplete();
         if (movedSymbol.isPresent()) {
             throw new IllegalStateException(
@@ -63,12 +64,27 @@ final class Primaries {
         }
     }
 
-    /** Journals one {@link MarketOperations.Command} in every partition. */
-    void executeCommands(String text, long configRevision, List<MarketCommand> commands) {
-        List<String> differences = requireAll(
-                        callPrimaries(MarketOperations.EXECUTE, createCommand(text, configRevision, commands)))
-                .values()
-                .stream()
+    /** Journals one {@link MarketOperations.Command} in every partition, unless the command's day has ended. */
+    void executeCommands(String text, List<MarketCommand> commands) {
+        executeCommand(createCommand(text, 0, commands));
+    }
+
+    /**
+     * Journals a change that is already in force in every partition. If {@code next-day} has read the journals of the
+     * ending day for the last time, the new day's journals get it.
+     */
+    void recordChange(String text, long configRevision, List<MarketCommand> commands) {
+        MarketOperations.Command command =
+                createCommand(text, configRevision, commands).withTradingDay(MarketOperations.ANY_DAY);
+        if (executeCommand(command).stream().anyMatch(MarketOperations.Outcome::ended)) {
+            executeCommand(command.withTradingDay(client.fenceNextDay()));
+        }
+    }
+
+    private Collection<MarketOperations.Outcome> executeCommand(MarketOperations.Command command) {
+        Collection<MarketOperations.Outcome> outcomes =
+                requireAll(callPrimaries(MarketOperations.EXECUTE, command)).values();
+        List<String> differences = outcomes.stream()
                 .flatMap(outcome -> outcome.remainingDifferences().stream())
                 .toList();
         if (!differences.isEmpty()) {
@@ -76,15 +92,16 @@ final class Primaries {
                     "every partition has journaled the command, but the matchers still differ from the files:"
                             + MatcherStatuses.formatLines(differences));
         }
+        return outcomes;
     }
 
     /**
      * Adds {@code text} to the audit trails of the partitions that are up. Throws an {@link OperationException} if none
      * is.
      */
-    void recordInAvailablePartitions(String text) {
-        NodeReplies<MarketOperations.Outcome> result =
-                callAvailablePrimaries(MarketOperations.EXECUTE, createCommand(text, 0, List.of()));
+    void recordInAvailablePartitions(String text, int tradingDay) {
+        NodeReplies<MarketOperations.Outcome> result = callAvailablePrimaries(
+                MarketOperations.EXECUTE, createCommand(text, 0, List.of()).withTradingDay(tradingDay));
         if (result.replies().isEmpty()) {
             throw new OperationException("no partition has saved the audit record: " + result.describeFailures());
         }

@@ -28,7 +28,8 @@ final class PublishConfigCommand extends AdminSubcommand {
         MatcherStatuses matchers =
                 needsAllPartitions ? MatcherStatuses.readAll(client) : MatcherStatuses.readAvailable(client);
         finishChange(client, client.publishLocalFiles(edited, matchers), List.of());
-        matchers.describeDifferences(client.getConfig())
-                .ifPresent(differences -> printProgress("these differences have ended:" + differences));
+        String heading =
+                matchers.hasDayEnded() ? "these differences end with the next day:" : "these differences have ended:";
+        matchers.describeDifferences(client.getConfig()).ifPresent(differences -> printProgress(heading + differences));
     }
 }

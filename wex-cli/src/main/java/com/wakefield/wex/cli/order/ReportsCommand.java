@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -23,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "reports",
         description =
-                "Prints the day's reports of a trading session or a drop copy. It does not log in, so it disconnects nobody.")
+                "Prints the day's reports of a trading session or a drop copy. It does not log in, so it disconnects nobody. With --dir D/days/DAY, it reads that day's journals on this host.")
 final class ReportsCommand implements Runnable {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(10);
 
@@ -43,12 +46,30 @@ final class ReportsCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterConfig config = sessionOption.loadConfig();
+        ClusterDirectory directory = ClusterDirectory.open(sessionOption.getDirectory());
+        ClusterConfig config = follow ? sessionOption.loadConfig() : directory.loadConfig();
         Account account = sessionOption.findAccount(
                 config,
                 protocol -> protocol != AccessProtocol.ITCH && protocol != AccessProtocol.FEED,
                 "trading or drop-copy");
         ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut());
+        if (PastDays.isPastDay(directory.path())) {
+            Set<Integer> sessions = Set.copyOf(listSessions(config, account));
+            try {
+                PastDayReports.readReports(directory, config.getPartitionCount(), report -> {
+                    if (sessions.contains(report.session())) {
+                        printer.printReport(report);
+                    }
+                });
+            } finally {
+                printer.flush();
+            }
+        } else {
+            printCurrentReports(config, account, printer);
+        }
+    }
+
+    private void printCurrentReports(ClusterConfig config, Account account, ReportPrinter printer) {
         try (EventLoop loop = new EventLoop(new SystemPlatform())) {
             lastProgressNs = loop.getNowNs();
             ReportListener listener = report -> {

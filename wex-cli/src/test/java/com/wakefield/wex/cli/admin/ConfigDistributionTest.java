@@ -172,6 +172,23 @@ class ConfigDistributionTest {
     }
 
     @Test
+    void shouldPlanTheNextDayAgainAfterAFenceAndReportItToALaterFence() throws IOException {
+        try (AdminClient scheduler = createClient(copyDirectory("scheduler"));
+                AdminClient other = createClient(copyDirectory("other"))) {
+            List<String> steps = new ArrayList<>();
+            scheduler
+                    .publishNextDay(NEXT_DAY, interleave(() -> steps.add("fence " + other.fenceNextDay()), draft -> {
+                        steps.add("plan");
+                        beginDay(draft, NEXT_DAY);
+                    }))
+                    .requireComplete();
+
+            assertThat(steps).containsExactly("fence " + original.config().tradingDay(), "plan", "plan");
+            assertThat(other.fenceNextDay()).isEqualTo(NEXT_DAY);
+        }
+    }
+
+    @Test
     void shouldNotPutTheOldDayBack() throws IOException {
         try (AdminClient scheduler = createClient(copyDirectory("scheduler"))) {
             Runnable nextDay = () -> scheduler
