@@ -21,6 +21,12 @@ left out is the fastest recent sync, which is work and not a queue: counting it 
 order that arrives during an earlier save is allowed a second sync, since a partition does not count its group commit either. A slower sync
 counts. Backups now detect their own pauses, as the primary does.
 
+**Why the rest stays.** An order may leave the shard only when it is saved, or a next primary could accept its ClOrdID again. A sync covers only what was written
+before it began, and a journal has one in progress at a time. So with syncs of S ms and steady orders, an order waits between 0 and S ms for its own to begin, however low
+the load is. The shard can only count that wait or leave it out. Counting it refuses at least (S - 5) / S of all orders of a healthy shard, 37% at 8 ms, and refusing does not
+shorten the wait, because a refusal is saved too. That was built, and was bug 311. Leaving it out is bounded by the fastest recent sync, so a queue that grows is still counted.
+Overlapping syncs would only move the wait into the file system, which commits one transaction at a time on ext4; that was not measured.
+
 **Test.** `ResentOrderTest`, `SyncedOverloadTest` and `OverloadTest` in `wex-fix`, which has its released jitter again, and no warm-up orders.
 `SyncedOverloadTest.shouldCountTheWaitBehindASlowSyncButNotTheSyncItself` is an expected failure. While it passed, steady syncs of 8 ms made 94% of
 the orders busy in one run on real processes, against 0.5% with fbfc45e.

@@ -24,6 +24,7 @@ A session that always sends more would never catch up after a stall, and its can
 
 **Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` passes.
 `shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` is an expected failure.
+In a FIX shard, `FloodTest.shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu` is an expected failure: at 300 µs per message, one read of the flood takes about 5 ms.
 
 **Cost.** More system calls for a large sender. On four cores, the gateway read a flood of 2.3, 2.7 and 2.6 million orders/s, against 2.2, 3.1 and 3.0 before.
 The other members' share of `BUSY` did not improve there: 6, 4 and 4% against 4, 4 and 2%, where runs without a flood had 1 to 7%.

@@ -12,6 +12,6 @@ effect.
 **Fix.** The matcher keeps the highest refused ID beside the mark, and answers `BUSY` between the two. Cancels ignore that ID, so it no
 longer has to wait for held ones.
 
-**Test.** `GatewayRefusalTest.shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed`.
+**Test.** `GatewayRefusalTest.shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed`. With a `MarkInput` that raises the mark, it gets `DUPLICATE` and fails.
 
 **Cost.** 8 bytes per session in a snapshot.

@@ -171,6 +171,37 @@ class CancelOnDisconnectTest {
         assertThat(cancelReasons).isEmpty();
     }
 
+    /** Outside the shard, the first second looks the same as the exit of its three processes. */
+    @Test
+    void shouldCancelNothingWhileAFirewallBrieflyRejectsTheShard() {
+        TestInitiator member = enterOrderWithGracePeriod(1_000);
+
+        setShardLinksRefusing(true);
+        exchange.runForMs(3_000);
+        setShardLinksRefusing(false);
+        exchange.runForMs(10_000);
+
+        assertThat(cancelReasons).isEmpty();
+        member.enterOrder("11=B");
+    }
+
+    @Test
+    void shouldNotApplyAMembersNewSettingToASessionThatIsLoggedOn() {
+        exchange.logOn("fix-1").enterOrder("11=A");
+        exchange.changeConfig(
+                exchange.getConfig().accounts(),
+                List.of(new MemberRules("member-1", 0, 0, 0, SelfTradePrevention.NONE, 500)));
+
+        for (int count = 0; count < 2; count++) {
+            setShardLinksRefusing(true);
+            exchange.runForMs(3_000);
+            setShardLinksRefusing(false);
+            exchange.runForMs(3_000);
+        }
+
+        assertThat(cancelReasons).isEmpty();
+    }
+
     @Test
     void shouldStartTheGracePeriodTwoSecondsAfterTheMembersBackupGoesSilent() {
         NodeConfig backup = exchange.getFixGateways(Node.Role.BACKUP).get(0);
@@ -217,6 +248,18 @@ class CancelOnDisconnectTest {
         member.expectMessage("35=A|5006=" + gracePeriodMs);
         member.enterOrder("11=A");
         return member;
+    }
+
+    private void setShardLinksRefusing(boolean refusing) {
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        for (NodeConfig node : exchange.getConfig().getFixGateways(0)) {
+            for (NodeConfig other : exchange.getConfig().nodes()) {
+                if (other.kind() != NodeKind.FIX_GATEWAY) {
+                    network.getLink(node.host(), other.host()).setRefusing(refusing);
+                    network.getLink(other.host(), node.host()).setRefusing(refusing);
+                }
+            }
+        }
     }
 
     private long measureMsUntilCancel(long startNs) {

@@ -233,9 +233,11 @@ final class MemberConnection implements ConnectionHandler {
 
     private void onLogin(Frame frame) {
         LoginDecoder request = frame.decode(new LoginDecoder());
-        int gracePeriodMs = directory
-                .getPolicy(account.member())
-                .resolveGracePeriodMs(CancelOnDisconnect.checkGracePeriodMs(request.cancelOnDisconnectMs()));
+        int requestedMs = CancelOnDisconnect.checkGracePeriodMs(request.cancelOnDisconnectMs());
+        // A FIX shard has applied the member's setting at the Logon, and has stated the result to the member.
+        int gracePeriodMs = account.protocol().isFix()
+                ? requestedMs
+                : directory.getPolicy(account.member()).resolveGracePeriodMs(requestedMs);
         if (request.loginNumber() < 1) {
             throw new ProtocolException("loginNumber " + request.loginNumber() + " is not positive");
         }

@@ -34,6 +34,8 @@ interface CLibrary extends Library {
 
     int poll(Pointer entries, long entryCount, int timeoutMs);
 
+    int setsid();
+
     int listen(int descriptor, int backlog);
 
     int shutdown(int descriptor, int direction);

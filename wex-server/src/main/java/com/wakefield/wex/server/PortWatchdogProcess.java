@@ -11,6 +11,8 @@ public final class PortWatchdogProcess {
 
     public static void main(String[] arguments) {
         CLibrary library = CLibrary.loadLibrary();
+        // A SIGSTOP to the node's process group must not reach this process.
+        library.setsid();
         DescriptorChannel channel = new DescriptorChannel(library, 0);
         OptionalInt listener = channel.receiveDescriptor();
         while (listener.isPresent()) {

@@ -177,13 +177,14 @@ class FixIT extends SystemTestBase {
         List<JsonNode> frozenNodes = findNodes(hasField("name", firstNode.name()));
         List<Long> pids = findPids();
 
-        sendSignal("STOP", frozenNodes);
+        WexProcess.waitUntil("a watchdog outside the node's process group", () -> hasDetachedChild(frozenNodes.get(0)));
+        signalProcessGroup("STOP", frozenNodes.get(0));
         try (QuickFixMember member = QuickFixMember.startEngine(workingDirectory, account, endpoints)) {
             WexProcess.waitUntil(
                     "a Logon or five attempts", () -> member.isLoggedOn() || member.getSentLogonCount() > 5);
             assertThat(member.isLoggedOn()).isTrue();
         }
-        sendSignal("CONT", frozenNodes);
+        signalProcessGroup("CONT", frozenNodes.get(0));
 
         try (QuickFixMember member =
                 new QuickFixMember(workingDirectory, account, Collections.nCopies(3, endpoints.get(0)))) {
@@ -212,6 +213,21 @@ class FixIT extends SystemTestBase {
                         .isLessThan(3);
             }
         }
+    }
+
+    /** The second field after a process's name and state is its process group. */
+    private static boolean hasDetachedChild(JsonNode node) {
+        return ProcessHandle.of(node.get("pid").asLong())
+                .orElseThrow()
+                .children()
+                .anyMatch(child -> TextFiles.read(Path.of("/proc/" + child.pid() + "/stat"))
+                        .matches("(?s).*\\) \\S \\d+ " + child.pid() + " .*"));
+    }
+
+    /** Each node of a local cluster leads a process group. */
+    private static void signalProcessGroup(String name, JsonNode node) throws IOException {
+        Programs.runCommand(new ProcessBuilder(
+                "sh", "-c", "kill -s " + name + " -- -" + node.get("pid").asLong()));
     }
 
     /** Returns the order's ClOrdID. */

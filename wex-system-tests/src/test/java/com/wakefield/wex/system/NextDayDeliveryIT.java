@@ -122,8 +122,9 @@ class NextDayDeliveryIT extends SystemTestBase {
         assertThat(undeliveredFile).content().contains("drop-copy-1: ");
     }
 
-    @Test
-    void shouldDeliverAllFillsIfTheGatewayExitsAfterNextDay() {
+    @ParameterizedTest
+    @ValueSource(strings = {"native-1", "drop-copy-1"})
+    void shouldDeliverAllFillsIfTheGatewayExitsAfterNextDay(String username) {
         createCluster("--sessions 2");
         int expectedCount = createFills(SEND_BUFFER_FILL_COUNT);
         List<JsonNode> gateways = waitForNodes(1, hasField("kind", "gateway"));
@@ -131,7 +132,7 @@ class NextDayDeliveryIT extends SystemTestBase {
         FillCounter counter = new FillCounter(MICROSECONDS.toNanos(1_500));
 
         try (EventLoop loop = new EventLoop(new SystemPlatform());
-                TradingSession session = new TradingSession(loop, createOptions("native-1"), counter)) {
+                TradingSession session = new TradingSession(loop, createOptions(username), counter)) {
             loop.runUntil(session::isLoggedIn, 0);
             WexProcess nextDay = startNextDay("");
             loop.runUntil(() -> !nextDay.getHandle().isAlive(), 0);
