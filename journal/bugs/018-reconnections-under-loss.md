@@ -36,6 +36,22 @@ The standby saves 19 to 41% of the connections, but about as many books are late
 images again. It also needs a protocol change and twice the connection quota, so it was not kept. The last column shows that the moves cause most
 of the violations, but such a subscriber never leaves a frozen relay. Some remain even then. The two large runs were not repeated.
 
+Resuming without full images was then built as a prototype of its best case: on a new connection the client asks only for books newer than its own, and
+gets not even a confirmation of the others. These are alternating runs of the same copy on four CPUs of a crowded host, as connections and violations:
+
+| Packets/s | Unchanged | Without images |
+|---|---|---|
+| 26,000 | 920; 1 | 612; 0 |
+| 22,000 | 6,016; 2,882 and 6,746; 3,140 | 6,570; 2,907 and 6,747; 2,801 |
+| 19,000 | 11,226; 7,992 | 10,995; 8,355 |
+
+It does not reduce the collapse, so it was not kept. The likely reason is that the images take one or two of a reconnection's 18 packets. Unchanged, the
+staleness p99 was 1.0 s, 2.3 to 2.6 s and 4.0 s at the three rates, and the longest catch-up at 26,000 was 2.0 s. At the lower rates, 440 to 10,381 books were
+still behind when the run ended.
+
+`benchmarks/feed-congestion` itself, with its defaults, ran once on 24 CPUs at a load average of 105 on 32. It sent 300,000 requests/s, of which 66% got `BUSY`.
+The first second had 6,321 drops and 92 connections, and the others none. The check was clean, with a catch-up of 971 ms.
+
 **Test.** `DelayedUpdatesTest.shouldNotReconnectBecauseOfPacketLossAlone`, an expected failure.
 
 **Cost.** None.

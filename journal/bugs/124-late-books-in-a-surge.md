@@ -25,8 +25,17 @@ The two columns of times differ by where the pause fell. So two causes give this
 had. A paused generator is the checker's fault. Relays that all get no CPU for half of the second leave a reader at 5 kB/s about 2.5 kB, for 1 kB
 of unread updates and ten deep books of about 150 bytes or more. That is the documented need for free cores, and is unchanged.
 
-**Attempts.** Only the first cause is fixed. Each subscriber thread records its own pauses, and the check postpones a deadline by exactly their length.
-It prints their total under `Not checked:`. No fix was attempted for the relays. The unread updates are already near the minimum window of 1 kB.
+**Attempts.** Only the first cause is fixed. Each subscriber thread records its own pauses, and a book that is late by no more than those
+makes the check [inconclusive](022-lenient-checks.md). For the relays, smaller credit windows were tried in the simulated test below. These are its longest catch-ups in ms:
+
+| Minimum window; decay time | No pause | 250 ms | 400 ms | 500 ms | 550 ms | 600 ms | 700 ms |
+|---|---|---|---|---|---|---|---|
+| 1,024 bytes; 200 ms (kept) | 536 | 684 | 880 | 980 | 1,366 | 1,264 | 1,354 |
+| 512 bytes; 200 ms | 467 | 659 | 790 | 891 | 959 | 1,111 | 1,274 |
+| 256 bytes; 100 ms | 359 | 589 | 719 | 1,040 | 1,273 | 1,278 | 1,213 |
+
+The best variant tolerates 50 ms more, for up to twice the pings of the slowest readers, and none holds at 600 ms. No window can hold for every pause: a
+relay that does not run sends nothing, and the reader then still needs the time to read its books.
 
 **Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyThePauseOfTheRecorder`. For the relays,
 `SlowReaderCatchUpTest.shouldCatchUpWithinTheLimitIfAllRelaysPauseFor600Ms` is an expected failure. Over 64 timings of one simulated pause, the longest
