@@ -39,7 +39,7 @@ the same data on all nodes that are up, but need different answers.
 | Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldNotReuseAClOrdIdThatOnlyAnUnavailablePartitionKnows`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
 | Precedes an upgrade on that day | The released formats wrote the ClOrdID only to the lost journals |
-| Was an order, and no partition has revealed the loss yet | An ordinary first Logon looks the same, and must get busy (bug 303) |
+| Was an order, and no partition has revealed the loss yet | An ordinary first Logon looks the same, and must get busy (bug 303). The same holds for "unknown order" for a cancel or status request (bug 343) |
 
 A mass cancel with a Side leaves its digest only in the cancel of an order, so one that found none is in the second row (`shouldNotRepeatASideCancelThatHasFoundNoOrder`), and its repeat cancels
 later orders. That case is not impossible: each such request could also send every partition a native request without effect. That was not built, because

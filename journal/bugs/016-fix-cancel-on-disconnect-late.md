@@ -26,7 +26,8 @@ fbfc45e promised.
 
 For the first second, every node outside the shard sees the same resets and refusals in both. Only those nodes can cancel in the first, so they would in the second too. A shard
 that disconnected its members whenever it reached no order gateway would make that cancel legitimate, but the guide promises that the connection outlasts such a failure.
-Only a witness on the shard's hosts could tell the two apart, and none is left after a power loss.
+Only a witness on the shard's hosts could tell the two apart, and none is left after a power loss. For the same reason, a connected member's orders are canceled if
+its shard reaches no order gateway for longer than the wait, as with fbfc45e.
 
 **Test.** `CancelOnDisconnectTest` in `wex-fix`, in which `shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown` is an expected
 failure. `shouldCancelNothingIfAnOrderGatewayFailsWhileTheShardRefusesThePartitions` has the case against that attempt, and

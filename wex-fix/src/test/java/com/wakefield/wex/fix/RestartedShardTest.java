@@ -453,6 +453,25 @@ class RestartedShardTest {
         other.expectMessage("150=8|5002=100");
     }
 
+    @Test
+    void shouldNotHoldTheCancelOfAnUnknownOrderOnAnOrdinaryDayIfAPartitionIsDown() {
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+        TestInitiator other = exchange.connect("fix-2");
+        other.sendLogon("");
+        other.send("35=F|11=early|41=A");
+        other.expectMessage("35=A");
+        other.expectMessage("35=9|11=early|5002=102");
+
+        other.send("35=F|11=late|41=A");
+        other.sendOrder("11=A");
+
+        other.expectMessage("35=9|11=late|5002=102");
+        other.expectMessage("150=0|11=A");
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+        exchange.runForMs(3_000);
+        other.expectSilence();
+    }
+
     private List<SimulatedProcess> getReplicaProcesses(int partition) {
         return exchange.getProcesses(exchange.getConfig().getReplicas(partition));
     }

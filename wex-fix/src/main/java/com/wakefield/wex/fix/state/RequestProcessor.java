@@ -227,9 +227,7 @@ final class RequestProcessor {
         if (order != null && (order.isOpen() || !isBeforeV4())) {
             addAlias(session, input, order, key);
         }
-        if (reason == NO_REASON
-                && input.request().action() == Action.CANCEL
-                && (mustHoldCancel(session, order) || (order == null && precedesFirstReplay(session, input)))) {
+        if (reason == NO_REASON && input.request().action() == Action.CANCEL && mustHoldCancel(session, order)) {
             session.pendingRequests.holdCancel(input, computeDigest(input), key);
             return;
         }
@@ -255,12 +253,14 @@ final class RequestProcessor {
         }
     }
 
+    /** Until some partition has been replayed, a new day looks the same as a lost journal. */
     private boolean mustHoldCancel(SessionState session, @Nullable Order target) {
-        return target == null ? lacksEarlierOrders(session) : session.awaitsReplay(target) && !isBeforeV4();
-    }
-
-    private static boolean precedesFirstReplay(SessionState session, FixRequestInputDecoder input) {
-        return Booleans.decode(input.precedesReplay()) && !session.hasReplayedDay;
+        if (isBeforeV4() || session.hasReplayedDay) {
+            return false;
+        }
+        return target == null
+                ? session.hasLostHistory || session.replayedPartitions.isEmpty()
+                : session.awaitsReplay(target);
     }
 
     /** Forwards or refuses the selected request {@code held}, unless it has to wait for a further replay. */
