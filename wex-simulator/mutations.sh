@@ -302,7 +302,7 @@ define_mutation sequence-old-orders InputReceiver \
   'queuedUs > MarketRules.MAX_QUEUED_US' 'false'
 test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway \
   define_mutation ignore-the-wait-in-a-members-socket MemberConnection \
-  'connection.getArrivalNs()' 'loop.getNowNs()'
+  'Math.min(connection.getArrivalNs(),' 'Math.min(loop.getNowNs(),'
 test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
   define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
   'expectedArrivalNs = time.expectedArrivalNs();' ''

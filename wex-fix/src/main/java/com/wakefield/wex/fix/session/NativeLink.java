@@ -280,11 +280,11 @@ final class NativeLink implements ConnectionHandler {
         retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
     }
 
-    private void sendToPartition(RequestDecoder massCancel, int firstLoginNumber, int partition) {
+    private void sendToPartition(RequestDecoder massCancel, int loginNumber, int partition) {
         if (loggedIn) {
             FixPartitionMassCancelEncoder encoder = requireNonNull(connection)
                     .append(new FixPartitionMassCancelEncoder())
-                    .firstLoginNumber(firstLoginNumber)
+                    .firstLoginNumber(loginNumber)
                     .partition(partition);
             Requests.copy(massCancel, encoder.request());
         }
