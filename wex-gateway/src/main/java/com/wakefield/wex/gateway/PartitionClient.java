@@ -38,6 +38,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     private final Directory directory;
     private final ReportRouter reportRouter;
     private final QueueDelayController delayController = new QueueDelayController();
+    private final BacklogPacer backlogPacer;
     private final PartitionLogins logins;
     private final LongHashSet symbols = new LongHashSet();
     private final InputScheduler scheduler;
@@ -75,6 +76,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         this.loop = loop;
         this.index = index;
         this.directory = directory;
+        this.backlogPacer = new BacklogPacer(loop);
         this.logins = new PartitionLogins(loop, this, heldLoginFile);
         this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
@@ -100,6 +102,10 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     InputScheduler getScheduler() {
         return scheduler;
+    }
+
+    BacklogPacer getBacklogPacer() {
+        return backlogPacer;
     }
 
     QueueDelayController getDelayController() {
@@ -231,7 +237,9 @@ final class PartitionClient implements ReplicaLink.Listener {
     @Override
     public void onAck(ReplicaLink link, LinkAckDecoder ack) {
         if (reportRouter.getSources().contains(link) || !reportRouter.hasSubscriptions()) {
+            long firstSequence = window.getFirstSequence();
             window.acknowledge(ack.linkSequence());
+            backlogPacer.onAnswersRead(window.getFirstSequence() - firstSequence);
             logins.removeSavedInputs();
         }
         if (ack.appliedPosition() > seenPosition) {

@@ -53,6 +53,8 @@ final class SessionRoute {
     private int clientFirstLoginNumber;
 
     private long lastLinkSequence;
+    private long batchEndNs = Long.MIN_VALUE;
+    private int batchCancelCount;
     private boolean waiting;
     private boolean full;
     private boolean closed;
@@ -157,7 +159,8 @@ final class SessionRoute {
         while (confirmed
                 && count < maxCount
                 && pendingInputs.size() > 0
-                && partition.hasCredit(session, pendingInputs.size())) {
+                && partition.hasCredit(session, pendingInputs.size())
+                && (!pendingInputs.hasOverdueCancel() || tryAddToBatch())) {
             pendingInputs.removeOldest(forwarder);
             count++;
         }
@@ -181,6 +184,19 @@ final class SessionRoute {
     void close() {
         closed = true;
         pendingInputs.clear();
+    }
+
+    /** Counts one overdue cancel, unless the current batch is full. */
+    private boolean tryAddToBatch() {
+        if (loop.getNowNs() >= batchEndNs) {
+            batchEndNs = loop.getNowNs() + BacklogPacer.BATCH_INTERVAL_NS;
+            batchCancelCount = 0;
+        }
+        if (batchCancelCount >= partition.getBacklogPacer().getBatchSize()) {
+            return false;
+        }
+        batchCancelCount++;
+        return true;
     }
 
     private boolean isUnusedId(RequestDecoder request, boolean knownDuplicate) {

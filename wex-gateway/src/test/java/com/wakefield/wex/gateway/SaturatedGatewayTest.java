@@ -2,18 +2,24 @@ package com.wakefield.wex.gateway;
 
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One session that sends more than its gateway's CPU can handle. */
 class SaturatedGatewayTest {
@@ -61,7 +67,6 @@ class SaturatedGatewayTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 21, message = "refused orders of the other member")
     void shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels() {
         PlainMember member = new PlainMember(exchange, 2);
         PlainMember flooder = new PlainMember(exchange, 1);
@@ -73,6 +78,36 @@ class SaturatedGatewayTest {
         exchange.waitUntil(() -> !flooder.getReports().isEmpty());
 
         assertOrdersAreAccepted(member, TestExchange.ZETA);
+    }
+
+    /** The backlog is smaller than the window, and the other member trades in the same partition. */
+    @ParameterizedTest
+    @CsvSource({"0, 10", "20, 20", "200, 200"})
+    void shouldAnswerHeldCancelsInOrderAndInBoundedTime(int readCostNsPerByte, int maxDurationMs) {
+        PlainMember member = new PlainMember(exchange, 2);
+        PlainMember flooder = new PlainMember(exchange, 1);
+        exchange.pausePartition(0);
+        List<Long> requestIds =
+                Stream.generate(() -> flooder.sendCancel(1, ACME)).limit(3_000).toList();
+        exchange.runForMs(500);
+        gateway.setReadCostNsPerByte(readCostNsPerByte);
+        exchange.resumePartition(0);
+        exchange.waitUntil(() -> !flooder.getReports().isEmpty());
+
+        long startNs = exchange.getSimulation().getNowNs();
+        int orderCount = 0;
+        while (flooder.getReports().size() < requestIds.size()) {
+            member.sendOrder(ACME);
+            orderCount++;
+            exchange.runForMs(1);
+        }
+        long durationNs = exchange.getSimulation().getNowNs() - startNs;
+        exchange.runForMs(50);
+
+        assertThat(durationNs).isLessThanOrEqualTo(MILLISECONDS.toNanos(maxDurationMs));
+        assertThat(flooder.getReports().stream().map(ReportDecoder::requestId).toList())
+                .isEqualTo(requestIds);
+        assertThat(member.getReports()).hasSize(orderCount).allMatch(answer -> answer.reportType() == ACCEPTED);
     }
 
     private void assertOrdersAreAccepted(PlainMember member, long symbol) {
