@@ -19,7 +19,7 @@ import com.wakefield.wex.transport.Timer;
  * reports are dropped here and replayed later. Only refusals cannot be replayed, so past a further limit the gateway
  * stops reading that member's requests. It cannot hear heartbeats then, so the idle timeout runs on.
  */
-final class MemberOutput {
+final class MemberOutput implements ReportSink {
     static final int IDLE_TIMEOUT_SECONDS = 15;
 
     private static final int MAX_PENDING_BYTES_FOR_REPORTS = 2 << 20;
@@ -47,7 +47,8 @@ final class MemberOutput {
     }
 
     /** Returns whether a report can be sent now. If not, {@code onCapacityAvailable} runs once one can. */
-    boolean hasCapacity() {
+    @Override
+    public boolean hasCapacity() {
         if (connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_REPORTS) {
             return true;
         }
@@ -57,7 +58,8 @@ final class MemberOutput {
         return false;
     }
 
-    void send(Frame report) {
+    @Override
+    public void send(Frame report) {
         meter.onReport(report);
         connection.appendFrames(report.getBuffer(), report.getOffset(), report.getLength());
     }

@@ -1,7 +1,7 @@
 package com.wakefield.wex.gateway;
 
 /** Bounds how many reports all drop copies of a gateway may hold beyond the initial capacity of their streams. */
-final class MergeBudget {
+public final class MergeBudget {
     private static final int REPORT_COUNT = 65_536;
 
     private int availableCount = REPORT_COUNT;

@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * replayed by itself, so a report waits until no other stream can still get an earlier one. That holds for a stream
  * that has a report with a later time, or that has all the reports of a link which has announced this one.
  */
-final class ReportMerger {
+public final class ReportMerger {
     /** For all streams of a login together. */
     private static final int INITIAL_TOTAL_CAPACITY = 1024;
 
@@ -53,12 +54,13 @@ final class ReportMerger {
                     (Input input) -> input.reports.getFirst().time)
             .thenComparingLong(input -> input.reports.getFirst().symbolSequence);
 
-    private final MemberOutput output;
+    private final ReportSink output;
     private final Timer releaseTimer;
     private final PriorityQueue<Input> uncheckedInputs = new PriorityQueue<>(HEAD_ORDER);
     private final MergeBudget budget;
     private final int initialCapacity;
     private final List<Input> inputs = new ArrayList<>();
+    private final Map<Connection, LinkSummary> linkSummaries = new HashMap<>();
     private final TreeSet<HeldReport> heldEvents = new TreeSet<>(SYMBOL_ORDER);
     private final ReportDecoder decoder = new ReportDecoder();
     private boolean hasDueReports;
@@ -85,15 +87,36 @@ final class ReportMerger {
         }
     }
 
+    /** How many inputs have every report that one connection to a replica has announced. */
+    private static final class LinkSummary {
+        private int completeInputCount;
+    }
+
     /** What one connection to a replica has said about one session. */
     private static final class LinkProgress {
+        private final LinkSummary summary;
         private long lastSequence;
         /** Whether the link has announced each of the session's reports that precede its newest message. */
         private boolean gapless;
+
+        private boolean isComplete;
+
+        LinkProgress(LinkSummary summary) {
+            this.summary = summary;
+        }
+
+        /** Call this after each change of this object or of the input's {@code receivedSequence}. */
+        void updateCompleteness(long receivedSequence) {
+            boolean complete = gapless && lastSequence <= receivedSequence;
+            if (isComplete != complete) {
+                isComplete = complete;
+                summary.completeInputCount += complete ? 1 : -1;
+            }
+        }
     }
 
     /** {@code streamCount} counts the login's streams in all partitions. */
-    ReportMerger(EventLoop loop, MemberOutput output, MergeBudget budget, int streamCount) {
+    public ReportMerger(EventLoop loop, ReportSink output, MergeBudget budget, int streamCount) {
         this.releaseTimer = loop.createTimer(this::releaseReports);
         this.output = output;
         this.budget = budget;
@@ -101,7 +124,7 @@ final class ReportMerger {
     }
 
     /** {@code onCapacityAvailable} runs when a stream that had no capacity has some again. */
-    Input addInput(Runnable onCapacityAvailable) {
+    public Input addInput(Runnable onCapacityAvailable) {
         Input input = new Input(onCapacityAvailable);
         inputs.add(input);
         return input;
@@ -173,6 +196,13 @@ final class ReportMerger {
         if (previous != null && previous.symbol == report.symbol) {
             return false;
         }
+        // The usual case for a live report, whose cost must not grow with the number of sessions.
+        for (LinkProgress progress : owner.links.values()) {
+            if (progress.lastSequence >= report.reportSequence
+                    && progress.summary.completeInputCount == inputs.size()) {
+                return true;
+            }
+        }
         for (Input other : inputs) {
             if (other != owner
                     && other.getNewestTime().compareTo(report.time) <= 0
@@ -186,10 +216,7 @@ final class ReportMerger {
     private static boolean hasAllBefore(Input other, Input owner, HeldReport report) {
         for (Map.Entry<Connection, LinkProgress> link : owner.links.entrySet()) {
             LinkProgress progress = other.links.get(link.getKey());
-            if (link.getValue().lastSequence >= report.reportSequence
-                    && progress != null
-                    && progress.gapless
-                    && progress.lastSequence <= other.receivedSequence) {
+            if (link.getValue().lastSequence >= report.reportSequence && progress != null && progress.isComplete) {
                 return true;
             }
         }
@@ -217,7 +244,7 @@ final class ReportMerger {
     }
 
     /** The reports of one session that have arrived in sequence, and have not been sent yet. */
-    final class Input {
+    public final class Input {
         private final Runnable onCapacityAvailable;
         private final ArrayDeque<HeldReport> reports = new ArrayDeque<>();
         private final Map<Connection, LinkProgress> links = new LinkedHashMap<>();
@@ -233,15 +260,15 @@ final class ReportMerger {
             this.onCapacityAvailable = onCapacityAvailable;
         }
 
-        boolean hasCapacity() {
+        public boolean hasCapacity() {
             return !full;
         }
 
-        int getMaxBatchSize() {
+        public int getMaxBatchSize() {
             return Math.max(1, capacity - reports.size());
         }
 
-        int getHeldCount() {
+        public int getHeldCount() {
             return reports.size();
         }
 
@@ -249,12 +276,12 @@ final class ReportMerger {
             return (long) reports.size() * HEAP_BYTES_PER_REPORT;
         }
 
-        void open(long firstSequence) {
-            receivedSequence = firstSequence - 1;
+        public void open(long firstSequence) {
+            setReceivedSequence(firstSequence - 1);
         }
 
         /** Holds a copy of {@code frame} until {@link #onLinkProgress}, at least. {@code announcement} precedes it. */
-        void addReport(Frame frame, @Nullable Runnable announcement) {
+        public void addReport(Frame frame, @Nullable Runnable announcement) {
             UnsafeBuffer copy = new UnsafeBuffer(new byte[frame.getLength()]);
             copy.putBytes(0, frame.getBuffer(), frame.getOffset(), frame.getLength());
             long symbolSequence = switch (frame.decode(decoder).reportType()) {
@@ -273,27 +300,37 @@ final class ReportMerger {
             if (symbolSequence != 0) {
                 heldEvents.add(report);
             }
-            receivedSequence = report.reportSequence;
+            setReceivedSequence(report.reportSequence);
             full = reports.size() >= capacity && (hasDueReports || !isFurthestBehind(this));
         }
 
         /** {@code link} has sent report {@code lastSequence}, or a status that names it as the last. */
-        void onLinkProgress(Connection link, long lastSequence, boolean isStatus) {
+        public void onLinkProgress(Connection link, long lastSequence, boolean isStatus) {
             LinkProgress progress = getProgress(link);
             progress.lastSequence = Math.max(progress.lastSequence, lastSequence);
             progress.gapless |= isStatus;
+            progress.updateCompleteness(receivedSequence);
             announcedSequence = Math.max(announcedSequence, lastSequence);
             if (!releaseTimer.isScheduled()) {
                 releaseTimer.schedule(0);
             }
         }
 
-        void onClockStep(ClockStepDecoder step) {
+        public void onClockStep(ClockStepDecoder step) {
             stepPositionsBySequence.put(step.reportSequence(), step.stepPosition());
         }
 
-        void onReportsSkipped(Connection link) {
-            getProgress(link).gapless = false;
+        public void onReportsSkipped(Connection link) {
+            LinkProgress progress = getProgress(link);
+            progress.gapless = false;
+            progress.updateCompleteness(receivedSequence);
+        }
+
+        private void setReceivedSequence(long sequence) {
+            receivedSequence = sequence;
+            for (LinkProgress progress : links.values()) {
+                progress.updateCompleteness(sequence);
+            }
         }
 
         private boolean isBehind() {
@@ -311,10 +348,14 @@ final class ReportMerger {
         }
 
         private LinkProgress getProgress(Connection link) {
-            if (!links.containsKey(link)) {
+            LinkProgress progress = links.get(link);
+            if (progress == null) {
                 links.keySet().removeIf(Connection::isClosed);
+                linkSummaries.keySet().removeIf(Connection::isClosed);
+                progress = new LinkProgress(linkSummaries.computeIfAbsent(link, unused -> new LinkSummary()));
+                links.put(link, progress);
             }
-            return links.computeIfAbsent(link, unused -> new LinkProgress());
+            return progress;
         }
 
         private long getStepPosition(long reportSequence) {

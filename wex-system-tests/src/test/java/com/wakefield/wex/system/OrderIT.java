@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.cli.cluster.Launcher;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
@@ -139,6 +140,29 @@ class OrderIT extends SystemTestBase {
 
         assertThat(follower.getErrorStream()).asString(UTF_8).contains("cannot write to standard output");
         assertThat(follower.waitFor()).isOne();
+    }
+
+    @Test
+    void shouldPrintTheEventsOfAllSessionsOfADropCopyInOrder() {
+        createCluster("");
+        runWex("order enter --dir D buy 100 ACME 10");
+        WexProcess follower = startWex("order reports --dir D --session drop-copy-1 --follow");
+        follower.waitWhileRunning(() -> follower.readOutput().contains("accepted"));
+
+        runWex("admin add-member --dir D member-1 --accounts native,native");
+        int newSession = loadClusterConfig().accounts().stream()
+                .mapToInt(Account::session)
+                .max()
+                .orElseThrow();
+        for (int session : List.of(newSession, 1, newSession, 1)) {
+            runWex("order enter --dir D --session " + session + " buy 100 ACME 10");
+        }
+        follower.waitWhileRunning(() -> follower.readOutput().contains("symbol_sequence=5\n"));
+
+        assertThat(List.of(follower.readOutput(), runWex("order reports --dir D --session drop-copy-1")))
+                .allSatisfy(output -> assertThat(listEvents(output))
+                        .extracting(line -> line.substring(line.lastIndexOf('=') + 1))
+                        .containsExactly("1", "2", "3", "4", "5"));
     }
 
     private WexProcess enterOrderAndFollowReports() {

@@ -1,11 +1,17 @@
 package com.wakefield.wex.cli.order;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.gateway.MergeBudget;
+import com.wakefield.wex.gateway.ReportMerger;
+import com.wakefield.wex.gateway.ReportSink;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -13,6 +19,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.transport.Connection;
@@ -21,22 +28,28 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads sessions' reports of the day from one partition's primary, over the link that gateways use. Unlike a login,
- * that disconnects nobody and journals nothing.
+ * that disconnects nobody and journals nothing. The listener gets each symbol's events in order, as a drop copy does.
  */
 final class ReportReader implements AutoCloseable {
     private static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
+    private static final long SESSION_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
-    private final ReportListener listener;
+    private final Supplier<Set<Integer>> sessions;
+    private final ReportMerger merger;
+    private final List<ReplicaHandler> handlers = new ArrayList<>();
     private final Int2ObjectHashMap<Cursor> cursorsBySession = new Int2ObjectHashMap<>();
     private final List<Connector> connectors;
     private final ReportDecoder report = new ReportDecoder();
@@ -45,19 +58,63 @@ final class ReportReader implements AutoCloseable {
     private String lastFailure = "it has no primary";
     private int subscriptionCount;
     private long lastSubscribedNs;
+    private long lastSessionPollNs;
 
-    private static final class Cursor {
+    private final class Cursor {
+        private final int session;
+        private final ReportMerger.Input mergerInput;
         private long nextSequence = 1;
+        private long lastKnownSequence;
+        private long deliveredSequence;
 
         /** The session's last report when reading began. */
         private long replayEndSequence = UNKNOWN_SEQUENCE;
+
+        Cursor(int session) {
+            this.session = session;
+            this.mergerInput = merger.addInput(() -> handlers.forEach(handler -> handler.requestMissingReports(this)));
+            mergerInput.open(nextSequence);
+        }
     }
 
-    ReportReader(EventLoop loop, ClusterConfig config, int partition, List<Integer> sessions, ReportListener listener) {
+    private final class ListenerSink implements ReportSink {
+        private final ReportListener listener;
+        private final ReportDecoder decoder = new ReportDecoder();
+
+        ListenerSink(ReportListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public boolean hasCapacity() {
+            return true;
+        }
+
+        @Override
+        public void send(Frame frame) {
+            frame.decode(decoder);
+            cursorsBySession.get(decoder.session()).deliveredSequence = decoder.reportSequence();
+            listener.onReport(decoder);
+        }
+    }
+
+    /** {@code sessions} returns the sessions to read, a set that only grows. */
+    ReportReader(
+            EventLoop loop,
+            ClusterConfig config,
+            int partition,
+            Supplier<Set<Integer>> sessions,
+            ReportListener listener) {
         this.loop = loop;
-        this.listener = listener;
+        this.sessions = sessions;
+        this.merger = new ReportMerger(
+                loop,
+                new ListenerSink(listener),
+                new MergeBudget(),
+                Math.max(1, sessions.get().size()));
         this.lastSubscribedNs = loop.getNowNs();
-        sessions.forEach(session -> cursorsBySession.put(session, new Cursor()));
+        sessions.get().forEach(session -> cursorsBySession.put(session, new Cursor(session)));
+        loop.createTimer(this::addNewSessions).scheduleRepeating(SESSION_POLL_INTERVAL_NS);
         Credentials credentials = new Credentials("wex-order", config.clusterSecret());
         this.connectors = config.getReplicas(partition).stream()
                 .map(replica -> new Connector(
@@ -65,13 +122,14 @@ final class ReportReader implements AutoCloseable {
                         List.of(replica.getEndpoint(Service.LINK)),
                         ConnectionOptions.INTERNAL,
                         credentials,
-                        new ReplicaHandler()))
+                        addHandler()))
                 .toList();
     }
 
     /** Returns whether the listener has had every report that preceded the start of this reader. */
     boolean hasReplayed() {
-        return cursorsBySession.values().stream().allMatch(cursor -> cursor.nextSequence > cursor.replayEndSequence);
+        return cursorsBySession.values().stream()
+                .allMatch(cursor -> cursor.deliveredSequence >= cursor.replayEndSequence);
     }
 
     /** Returns for how long no primary has been connected. */
@@ -93,27 +151,62 @@ final class ReportReader implements AutoCloseable {
         CloseHelper.closeAll(connectors);
     }
 
+    private ReplicaHandler addHandler() {
+        ReplicaHandler handler = new ReplicaHandler();
+        handlers.add(handler);
+        return handler;
+    }
+
+    private void addNewSessions() {
+        lastSessionPollNs = loop.getNowNs();
+        Set<Integer> currentSessions = sessions.get();
+        if (currentSessions.size() == cursorsBySession.size()) {
+            return;
+        }
+        for (int session : currentSessions) {
+            if (!cursorsBySession.containsKey(session)) {
+                Cursor cursor = new Cursor(session);
+                cursor.replayEndSequence = 0;
+                cursorsBySession.put(session, cursor);
+                handlers.forEach(handler -> handler.requestReplay(cursor));
+            }
+        }
+    }
+
     private final class ReplicaHandler implements ConnectionHandler {
         /** The sessions whose last request this connection has not finished answering. */
         private final IntHashSet replayingSessions = new IntHashSet();
 
-        private boolean isSubscribed;
+        private @Nullable Connection subscribedConnection;
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
+            // Once after each read, since the reports in it may follow those of a new session.
+            if (lastSessionPollNs != loop.getNowNs()) {
+                addNewSessions();
+            }
             switch (frame.getType()) {
                 case ReplicaStatusDecoder.TEMPLATE_ID ->
                     onRole(connection, frame.decode(new ReplicaStatusDecoder()).role());
-                case ReportDecoder.TEMPLATE_ID -> onReport(frame.decode(report));
+                case ReportDecoder.TEMPLATE_ID -> onReport(connection, frame);
                 case SessionStatusDecoder.TEMPLATE_ID -> onSessionStatus(connection, frame.decode(status));
+                case ClockStepDecoder.TEMPLATE_ID -> {
+                    ClockStepDecoder step = frame.decode(new ClockStepDecoder());
+                    cursorsBySession.get(step.session()).mergerInput.onClockStep(step);
+                }
+                case ReportsSkippedDecoder.TEMPLATE_ID ->
+                    cursorsBySession
+                            .get(frame.decode(new ReportsSkippedDecoder()).session())
+                            .mergerInput
+                            .onReportsSkipped(connection);
                 default -> {}
             }
         }
 
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
-            if (isSubscribed) {
-                isSubscribed = false;
+            if (subscribedConnection != null) {
+                subscribedConnection = null;
                 subscriptionCount--;
                 lastSubscribedNs = loop.getNowNs();
             }
@@ -126,31 +219,34 @@ final class ReportReader implements AutoCloseable {
         /** A backup may not have applied the latest reports yet. */
         private void onRole(Connection connection, ReplicaRole role) {
             refusingReplicas.remove(this);
-            if (isSubscribed) {
+            if (subscribedConnection != null) {
                 connection.disconnect(DisconnectReason.CLOSED, "the primary has changed");
             } else if (role == ReplicaRole.PRIMARY) {
-                isSubscribed = true;
+                subscribedConnection = connection;
                 subscriptionCount++;
                 replayingSessions.clear();
                 connection
                         .append(new OpenLinkEncoder())
                         .linkId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
                         .nextLinkSequence(1);
-                cursorsBySession.forEach((session, cursor) -> requestReplay(connection, session, cursor));
+                cursorsBySession.values().forEach(this::requestReplay);
             }
         }
 
-        private void onReport(ReportDecoder received) {
+        private void onReport(Connection connection, Frame frame) {
+            ReportDecoder received = frame.decode(report);
             Cursor cursor = cursorsBySession.get(received.session());
             // No report has a number between a recovery notice and the last surviving report, which it names.
             boolean followsRecovery = received.reportType() == ReportType.NOTICE
                     && received.reason() == Reason.PARTITION_RECOVERED
                     && received.previousOrderId() < cursor.nextSequence
                     && received.reportSequence() > cursor.nextSequence;
-            if (received.reportSequence() == cursor.nextSequence || followsRecovery) {
+            if ((received.reportSequence() == cursor.nextSequence && cursor.mergerInput.hasCapacity())
+                    || followsRecovery) {
                 cursor.nextSequence = received.reportSequence() + 1;
-                listener.onReport(received);
+                cursor.mergerInput.addReport(frame, null);
             }
+            onProgress(connection, cursor, received.reportSequence(), false);
         }
 
         private void onSessionStatus(Connection connection, SessionStatusDecoder received) {
@@ -159,17 +255,28 @@ final class ReportReader implements AutoCloseable {
             if (Booleans.decode(received.endsReplay())) {
                 replayingSessions.remove(received.session());
             }
-            if (cursor.nextSequence <= received.lastReportSequence()) {
-                requestReplay(connection, received.session(), cursor);
+            onProgress(connection, cursor, received.lastReportSequence(), true);
+        }
+
+        private void onProgress(Connection connection, Cursor cursor, long lastSequence, boolean isStatus) {
+            cursor.lastKnownSequence = Math.max(cursor.lastKnownSequence, lastSequence);
+            cursor.mergerInput.onLinkProgress(connection, lastSequence, isStatus);
+            requestMissingReports(cursor);
+        }
+
+        private void requestMissingReports(Cursor cursor) {
+            if (cursor.nextSequence <= cursor.lastKnownSequence && cursor.mergerInput.hasCapacity()) {
+                requestReplay(cursor);
             }
         }
 
-        private void requestReplay(Connection connection, int session, Cursor cursor) {
-            if (replayingSessions.add(session)) {
-                connection
+        private void requestReplay(Cursor cursor) {
+            if (subscribedConnection != null && replayingSessions.add(cursor.session)) {
+                subscribedConnection
                         .append(new SubscribeReportsEncoder())
-                        .session(session)
-                        .nextReportSequence(cursor.nextSequence);
+                        .session(cursor.session)
+                        .nextReportSequence(cursor.nextSequence)
+                        .maxReportCount(cursor.mergerInput.getMaxBatchSize());
             }
         }
     }

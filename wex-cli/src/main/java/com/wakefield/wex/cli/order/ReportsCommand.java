@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +51,7 @@ final class ReportsCommand implements Runnable {
                 config,
                 protocol -> protocol != AccessProtocol.ITCH && protocol != AccessProtocol.FEED,
                 "trading or drop-copy");
+        SessionWatcher sessions = new SessionWatcher(sessionOption.getDirectory(), config, account);
         ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut());
         if (PastDays.isPastDay(directory.path())) {
             Set<Integer> sessions = Set.copyOf(listSessions(config, account));
@@ -77,8 +77,7 @@ final class ReportsCommand implements Runnable {
                 lastProgressNs = loop.getClock().getMonotonicNs();
             };
             List<ReportReader> readers = IntStream.range(0, config.getPartitionCount())
-                    .mapToObj(partition ->
-                            new ReportReader(loop, config, partition, listSessions(config, account), listener))
+                    .mapToObj(partition -> new ReportReader(loop, config, partition, sessions::pollSessions, listener))
                     .toList();
             while (!readers.stream().allMatch(ReportReader::hasReplayed) || follow) {
                 loop.runOnce(MAX_WAIT_NS);
@@ -103,18 +102,5 @@ final class ReportsCommand implements Runnable {
                         + timeout.toSeconds() + " s: " + reader.getLastFailure());
             }
         }
-    }
-
-    private static List<Integer> listSessions(ClusterConfig config, Account account) {
-        if (account.protocol().isTrading()) {
-            return List.of(account.session());
-        }
-        Stream<Integer> currentSessions = config.accounts().stream()
-                .filter(other -> other.protocol().isTrading() && other.member().equals(account.member()))
-                .map(Account::session);
-        Stream<Integer> formerSessions = config.removedSessions().keySet().stream()
-                .filter(session ->
-                        account.member().equals(config.removedSessions().get(session)));
-        return Stream.concat(currentSessions, formerSessions).toList();
     }
 }
