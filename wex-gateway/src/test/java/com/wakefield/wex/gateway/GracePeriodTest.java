@@ -19,7 +19,9 @@ import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +185,26 @@ class GracePeriodTest {
         exchange.getLink(gateway, exchange.getPrimary(0)).setRefusing(true);
         exchange.runForMs(5_000);
 
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    /** For 150 ms, every other node sees exactly what it would see after the gateway's exit. */
+    @Test
+    void shouldKeepTheOrdersWhileAFirewallBrieflyRejectsAllLinksOfTheGateway() {
+        PlainMember member = enterOrder(20);
+        exchange.runForMs(4_000);
+        NodeConfig gateway = exchange.getGateway(0);
+        List<SimulatedLink> links = exchange.getConfig().nodes().stream()
+                .filter(node -> !node.host().equals(gateway.host()))
+                .flatMap(node -> Stream.of(exchange.getLink(gateway, node), exchange.getLink(node, gateway)))
+                .toList();
+
+        links.forEach(link -> link.setRefusing(true));
+        exchange.runForMs(150);
+        links.forEach(link -> link.setRefusing(false));
+        exchange.runForMs(5_000);
+
+        assertThat(member.getConnection().isOpen()).isTrue();
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
     }
 

@@ -57,6 +57,15 @@ public final class ArrivalEstimator {
         }
     }
 
+    /**
+     * Call this after an iteration's last read of {@code socket}. A read that filled its buffer may have emptied it.
+     */
+    public void onReadEnd(Socket socket) {
+        if (hasUnreadInput) {
+            onReadEnabled(socket);
+        }
+    }
+
     /** Call this when the loop stops polling the socket. */
     public void onReadDisabled() {
         applyEmptyPolls();

@@ -215,7 +215,9 @@ public final class Connection {
     public void setReadEnabled(boolean enabled) {
         if (readEnabled != enabled && state != State.CLOSED) {
             readEnabled = enabled;
-            if (!enabled) {
+            if (enabled) {
+                arrivalEstimator.onReadEnabled(socket);
+            } else {
                 arrivalEstimator.onReadDisabled();
             }
             lastFrameNs = loop.getNowNs();
@@ -412,6 +414,9 @@ public final class Connection {
                         && readEnabled
                         && state == State.OPEN
                         && loop.refreshTime() - startNs < QUOTA_TIME_SLICE_NS);
+                if (readEnabled && state == State.OPEN) {
+                    arrivalEstimator.onReadEnd(socket);
+                }
             } catch (IOException e) {
                 closeSocket(DisconnectReason.CONNECTION_LOST, Objects.toString(e.getMessage(), e.toString()));
             } catch (ProtocolException e) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The bytes of one FIX connection, through a {@link ProxyLink} if it is proxied and a {@link TlsLayer} if set. */
 final class FixTransport implements ByteConnection.Handler {
     /** Also the most that one member can have read in one iteration of the event loop. */
-    private static final int INPUT_CAPACITY = 16 * 1024;
+    static final int INPUT_CAPACITY = 16 * 1024;
 
     /**
      * Input that has already expired is read in small parts, so that the orders of other connections do not expire too.
@@ -107,6 +107,7 @@ final class FixTransport implements ByteConnection.Handler {
     public void onInput(ByteBuffer input) {
         loop.refreshTime();
         arrivalEstimator.onRead(input.limit(), connection.wasReadFull());
+        arrivalEstimator.onReadEnd(socket);
         boolean hasBacklog =
                 connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > QueueDelayController.MAX_QUEUED_NS;
         connection.setMaxReadLength(hasBacklog ? BACKLOG_READ_LENGTH : INPUT_CAPACITY);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class FixTransportTest {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final ArrivalEstimator arrivalEstimator = new ArrivalEstimator(loop);
     private final RecordingHandler handler = new RecordingHandler();
 
     @AfterEach
@@ -46,12 +47,29 @@ class FixTransportTest {
         assertThat(handler.closeNs).isGreaterThanOrEqualTo(disconnectNs.join());
     }
 
+    @Test
+    void shouldNotDateInputFromAnEarlierReadThatFilledTheBuffer() throws IOException {
+        try (Socket member = connectMember()) {
+            member.getOutputStream().write(new byte[FixTransport.INPUT_CAPACITY]);
+            waitUntil(() -> handler.byteCount == 2 + FixTransport.INPUT_CAPACITY);
+            long idleStartNs = loop.refreshTime();
+            for (int count = 0; count < 3; count++) {
+                loop.runOnce(MILLISECONDS.toNanos(1));
+            }
+
+            member.getOutputStream().write(0);
+            waitUntil(() -> handler.byteCount == 3 + FixTransport.INPUT_CAPACITY);
+
+            assertThat(arrivalEstimator.getArrivalNs()).isGreaterThan(idleStartNs);
+        }
+    }
+
     /** Also gets past a socket's first two reads, which the network defers to an iteration that does not wait. */
     private Socket connectMember() throws IOException {
         Endpoint endpoint = loop.getNetwork()
                 .listen(
                         new Endpoint("127.0.0.1", 0),
-                        socket -> new FixTransport(loop, socket, new ArrivalEstimator(loop), null, handler))
+                        socket -> new FixTransport(loop, socket, arrivalEstimator, null, handler))
                 .getEndpoint();
         Socket member = new Socket(endpoint.host(), endpoint.port());
         member.getOutputStream().write(0);
@@ -69,12 +87,15 @@ class FixTransportTest {
 
     private final class RecordingHandler implements ByteConnection.Handler {
         int readCount;
+        int byteCount;
         boolean closed;
         long closeNs;
 
         @Override
         public void onInput(ByteBuffer input) {
             readCount++;
+            byteCount += input.remaining();
+            input.position(input.limit());
         }
 
         @Override
