@@ -36,7 +36,7 @@ public final class ReportMerger {
 
     private static final int HEAP_BYTES_PER_REPORT = 256;
 
-    /** Per iteration of the event loop, in which the orders of other members age. */
+    /** Per iteration of the event loop, in which the orders of other members age, beyond its new live reports. */
     private static final int MAX_RELEASE_COUNT = 128;
 
     /** The two fills of a trade share a symbolSequence, and the one that added liquidity comes first. */
@@ -64,6 +64,9 @@ public final class ReportMerger {
     private final TreeSet<HeldReport> heldEvents = new TreeSet<>(SYMBOL_ORDER);
     private final ReportDecoder decoder = new ReportDecoder();
     private boolean hasDueReports;
+
+    /** The live reports of this iteration that were not sent at once. A backlog must shrink despite them. */
+    private int deferredLiveCount;
 
     /** {@code symbolSequence} is 0 unless the report is an event. */
     private record HeldReport(
@@ -136,7 +139,8 @@ public final class ReportMerger {
     }
 
     private void releaseReports() {
-        int remainingCount = MAX_RELEASE_COUNT;
+        int remainingCount = MAX_RELEASE_COUNT + deferredLiveCount;
+        deferredLiveCount = 0;
         int sentCount;
         do {
             sentCount = sendDueReports(remainingCount);
@@ -310,7 +314,18 @@ public final class ReportMerger {
             progress.lastSequence = Math.max(progress.lastSequence, lastSequence);
             progress.gapless |= isStatus;
             progress.updateCompleteness(receivedSequence);
+            boolean isLive = !isStatus && lastSequence > announcedSequence;
             announcedSequence = Math.max(announcedSequence, lastSequence);
+            // A link sends live reports in the journal's order, so they usually need no merge.
+            if (isLive
+                    && reports.size() == 1
+                    && progress.summary.completeInputCount == inputs.size()
+                    && isDue(this, reports.getFirst())) {
+                sendReport(reports.removeFirst());
+                resetCapacity();
+            } else if (isLive) {
+                deferredLiveCount++;
+            }
             if (!releaseTimer.isScheduled()) {
                 releaseTimer.schedule(0);
             }

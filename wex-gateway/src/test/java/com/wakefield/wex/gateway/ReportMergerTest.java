@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportMergerTest {
     @AutoClose
@@ -48,6 +50,24 @@ class ReportMergerTest {
                 .as("CPU time in ns")
                 .isLessThan(SECONDS.toNanos(5));
         assertThat(releasedSequences).isSorted();
+    }
+
+    /** A limit per iteration would make a drop copy fall behind whenever iterations are long. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldReleaseAllLiveReportsOfAnIterationInIt(boolean followsGap) {
+        List<ReportMerger.Input> inputs = addCurrentInputs(1_000);
+        if (followsGap) {
+            inputs.get(0).onReportsSkipped(link);
+        }
+        for (int index = 0; index < inputs.size(); index++) {
+            addFirstReport(inputs.get(index), index + 1);
+        }
+        inputs.get(0).onLinkProgress(link, 1, true);
+
+        exchange.waitUntil(() -> !releasedSequences.isEmpty());
+
+        assertThat(releasedSequences).hasSize(inputs.size()).isSorted();
     }
 
     @Test
