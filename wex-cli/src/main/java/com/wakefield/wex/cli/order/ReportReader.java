@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -47,7 +46,7 @@ final class ReportReader implements AutoCloseable {
     private static final long SESSION_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
-    private final Supplier<Set<Integer>> sessions;
+    private final SessionWatcher sessions;
     private final ReportMerger merger;
     private final List<ReplicaHandler> handlers = new ArrayList<>();
     private final Int2ObjectHashMap<Cursor> cursorsBySession = new Int2ObjectHashMap<>();
@@ -98,22 +97,17 @@ final class ReportReader implements AutoCloseable {
         }
     }
 
-    /** {@code sessions} returns the sessions to read, a set that only grows. */
     ReportReader(
-            EventLoop loop,
-            ClusterConfig config,
-            int partition,
-            Supplier<Set<Integer>> sessions,
-            ReportListener listener) {
+            EventLoop loop, ClusterConfig config, int partition, SessionWatcher sessions, ReportListener listener) {
         this.loop = loop;
         this.sessions = sessions;
         this.merger = new ReportMerger(
                 loop,
                 new ListenerSink(listener),
                 new MergeBudget(),
-                Math.max(1, sessions.get().size()));
+                Math.max(1, sessions.pollSessions().size()));
         this.lastSubscribedNs = loop.getNowNs();
-        sessions.get().forEach(session -> cursorsBySession.put(session, new Cursor(session)));
+        sessions.pollSessions().forEach(session -> cursorsBySession.put(session, new Cursor(session)));
         loop.createTimer(this::addNewSessions).scheduleRepeating(SESSION_POLL_INTERVAL_NS);
         Credentials credentials = new Credentials("wex-order", config.clusterSecret());
         this.connectors = config.getReplicas(partition).stream()
@@ -159,7 +153,7 @@ final class ReportReader implements AutoCloseable {
 
     private void addNewSessions() {
         lastSessionPollNs = loop.getNowNs();
-        Set<Integer> currentSessions = sessions.get();
+        Set<Integer> currentSessions = sessions.pollSessions();
         if (currentSessions.size() == cursorsBySession.size()) {
             return;
         }

@@ -54,10 +54,10 @@ final class ReportsCommand implements Runnable {
         SessionWatcher sessions = new SessionWatcher(sessionOption.getDirectory(), config, account);
         ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut());
         if (PastDays.isPastDay(directory.path())) {
-            Set<Integer> sessions = Set.copyOf(listSessions(config, account));
+            Set<Integer> pastSessions = sessions.pollSessions();
             try {
                 PastDayReports.readReports(directory, config.getPartitionCount(), report -> {
-                    if (sessions.contains(report.session())) {
+                    if (pastSessions.contains(report.session())) {
                         printer.printReport(report);
                     }
                 });
@@ -65,11 +65,11 @@ final class ReportsCommand implements Runnable {
                 printer.flush();
             }
         } else {
-            printCurrentReports(config, account, printer);
+            printCurrentReports(config, sessions, printer);
         }
     }
 
-    private void printCurrentReports(ClusterConfig config, Account account, ReportPrinter printer) {
+    private void printCurrentReports(ClusterConfig config, SessionWatcher sessions, ReportPrinter printer) {
         try (EventLoop loop = new EventLoop(new SystemPlatform())) {
             lastProgressNs = loop.getNowNs();
             ReportListener listener = report -> {
@@ -77,7 +77,7 @@ final class ReportsCommand implements Runnable {
                 lastProgressNs = loop.getClock().getMonotonicNs();
             };
             List<ReportReader> readers = IntStream.range(0, config.getPartitionCount())
-                    .mapToObj(partition -> new ReportReader(loop, config, partition, sessions::pollSessions, listener))
+                    .mapToObj(partition -> new ReportReader(loop, config, partition, sessions, listener))
                     .toList();
             while (!readers.stream().allMatch(ReportReader::hasReplayed) || follow) {
                 loop.runOnce(MAX_WAIT_NS);
