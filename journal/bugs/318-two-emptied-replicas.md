@@ -9,9 +9,10 @@ Status: fixed.
 **Cause.** An emptied replica counted as a shortened journal only beside a damaged one, and only while its journal was still empty.
 
 **Fix.** A replica's status says whether it has started without its journal and not recovered since, which `epoch` already stored. Each such replica counts as a
-shortened journal, and two prevent the cold election. The source of an operator's recovery is exempt until the set has resumed from it.
+shortened journal, and two prevent the cold election. A peer that has lost `D/started` too cannot tell, so `epoch` also records which peers have had entries.
+The source of an operator's recovery is exempt until the set has resumed from it.
 
 **Test.** Four cases of `RecoveryTest`, from `shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain` on.
 
 **Cost.** One byte in each heartbeat. After two lost disks a set waits for the operator, even if the third journal is complete; copying that journal to a peer keeps the open orders.
-Two replicas that lose `D/started` too look like replicas that have not joined the day, and two old disks look like lagging ones. Then only another node can reveal the loss.
+Two more syncs of `epoch` a day. An old disk looks like a lagging one, so beside a second old or empty disk only another node can reveal the loss.

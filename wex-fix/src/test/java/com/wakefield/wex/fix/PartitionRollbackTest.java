@@ -2,10 +2,18 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +36,36 @@ class PartitionRollbackTest {
             gateways.forEach(exchange::startNode);
 
             assertThatThrownBy(() -> exchange.runForMs(10_000)).hasStackTraceContaining("lacks report 1 of session");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 341, message = "Expecting code to raise a throwable")
+    void shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown() {
+        try (TestExchange exchange = new TestExchange()) {
+            TestInitiator member = exchange.logOn("fix-1");
+            List<NodeConfig> replicas = exchange.getConfig().getNodes(NodeKind.REPLICA);
+            List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+            member.enterOrder("11=A");
+            exchange.runForMs(100);
+            List<SimulatedDisk.Image> images = replicas.stream()
+                    .map(replica -> exchange.getDisk(replica).createImage())
+                    .toList();
+            member.enterOrder("11=B");
+            exchange.getProcesses(exchange.getConfig().nodes()).forEach(SimulatedProcess::crash);
+            replicas.forEach(replica -> exchange.getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
+            replicas.forEach(exchange::startNode);
+            gateways.forEach(exchange::startNode);
+            List<ReportType> reportTypes = new ArrayList<>();
+            TradingSession seller = exchange.logInNatively(
+                    exchange.getAccount("native-2").credentials(), report -> reportTypes.add(report.reportType()));
+            exchange.runForMs(3_000);
+            seller.enter(1, Symbols.encode("ACME"), Side.SELL, 1, Prices.parse("10"), TimeInForce.IOC);
+            exchange.waitUntil(() -> reportTypes.contains(ReportType.FILLED));
+
+            exchange.getConfig().getFixGateways(0).forEach(exchange::startNode);
+
+            assertThatThrownBy(() -> exchange.runForMs(10_000)).hasStackTraceContaining("lacks report 2 of session");
         }
     }
 

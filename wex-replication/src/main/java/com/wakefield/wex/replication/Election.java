@@ -300,8 +300,8 @@ final class Election {
         // An emptied directory has no record of its end. An operator's recovery empties two on purpose.
         boolean isDamaged = reachedEnd.isAfter(ownEnd);
         boolean countsEmptied = isDamaged || (savedPosition > 0 && !storage.hasPendingRecovery());
-        long damagedCount = statuses.stream()
-                .filter(status -> status.syncedEnd().isAfter(ownEnd) || (countsEmptied && status.journalLost()))
+        long damagedCount = peerSet.getPeers().stream()
+                .filter(peer -> peer.getStatus().syncedEnd().isAfter(ownEnd) || (countsEmptied && wasEmptied(peer)))
                 .count();
         if (isDamaged || (countsEmptied && state.hasLostJournal())) {
             damagedCount++;
@@ -316,6 +316,12 @@ final class Election {
                     savedPosition);
         }
         return !mayHaveLostEntries && hasEveryRecovery() && (damagedCount > 0 || isOwnHistory(statuses));
+    }
+
+    /** A peer that has lost its start record too cannot tell that it had a journal. */
+    private boolean wasEmptied(Peer peer) {
+        Peer.Status status = peer.getStatus();
+        return status.journalLost() || (status.journalEnd().position() == 0 && state.isKnownCopy(peer.getIndex()));
     }
 
     /**

@@ -278,6 +278,11 @@ final class ReplicaProtocol implements PeerSet.Handler {
         if (state.isPrimary() || status.role() == ReplicaRole.PRIMARY) {
             state.adoptEpoch(status.epoch());
         }
+        if (status.role() != ReplicaRole.RECOVERING
+                && status.syncedPosition() > 0
+                && status.recordedSavedPosition() > 0) {
+            state.recordKnownCopy(peer.getIndex());
+        }
         divergenceDetector.onStatus(peer, status);
         rollbackDetector.onStatus(status);
         cleanRestart.returnFinalState(peer);

@@ -26,6 +26,7 @@ final class ReplicaState implements AutoCloseable {
     private final int[] generations = new int[ReplicaOptions.REPLICA_COUNT];
     private final long directoryId;
     private long recoveredDirectoryId;
+    private long knownCopyBits;
     private long epoch;
     private long fileEpoch;
     private long storeDurationNs;
@@ -41,13 +42,14 @@ final class ReplicaState implements AutoCloseable {
         this.worker = loop.createWorker("epoch-writer");
         this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
-        long[] stored = ValueFile.read(disk, FILE_NAME, 3 + generations.length);
+        long[] stored = ValueFile.read(disk, FILE_NAME, 4 + generations.length);
         epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
         journalLost = stored[1 + generations.length] != 0
                 || (storage.getJournalEnd().position() == 0
                         && storage.getStartRecord().mayHaveBeenCopy());
         directoryId = DirectoryIds.readId(disk);
         recoveredDirectoryId = stored[2 + generations.length] == 0 ? directoryId : stored[2 + generations.length];
+        knownCopyBits = stored[3 + generations.length];
         Arrays.setAll(
                 generations,
                 index -> Math.max((int) stored[1 + index], options.generations().get(index)));
@@ -85,6 +87,18 @@ final class ReplicaState implements AutoCloseable {
     /** Returns whether the files were written in another directory, and this replica has not recovered since. */
     boolean hasCopiedData() {
         return recoveredDirectoryId != directoryId;
+    }
+
+    /** Returns whether this directory has recorded that the replica {@code replicaIndex} had entries of this day. */
+    boolean isKnownCopy(int replicaIndex) {
+        return (knownCopyBits & (1L << replicaIndex)) != 0;
+    }
+
+    void recordKnownCopy(int replicaIndex) {
+        if (!isKnownCopy(replicaIndex)) {
+            knownCopyBits |= 1L << replicaIndex;
+            store();
+        }
     }
 
     void requireLinked() {
@@ -187,7 +201,13 @@ final class ReplicaState implements AutoCloseable {
 
     private long[] getFileValues() {
         return new long[] {
-            fileEpoch, generations[0], generations[1], generations[2], journalLost ? 1 : 0, recoveredDirectoryId
+            fileEpoch,
+            generations[0],
+            generations[1],
+            generations[2],
+            journalLost ? 1 : 0,
+            recoveredDirectoryId,
+            knownCopyBits
         };
     }
 

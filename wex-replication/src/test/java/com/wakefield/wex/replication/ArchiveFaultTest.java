@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -85,6 +86,8 @@ class ArchiveFaultTest {
         TestReplica source = replicaSet.waitForPrimary();
         List<TestReplica> backups = replicaSet.getBackups();
         replicas.forEach(TestReplica::crash);
+        // The other two count as replicas that have not joined the day, since nothing records their journals.
+        source.getDisk().delete(ReplicaState.FILE_NAME);
         source.start();
         replicaSet.finishBackgroundWork();
         getArchive(source).setFailingReads(name -> true);
@@ -99,6 +102,18 @@ class ArchiveFaultTest {
         getArchive(source).setFailingReads(name -> false);
 
         replicaSet.assertConvergence();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 342, message = "a primary of two intact replicas")
+    void shouldElectAPrimaryAtAColdStartWhileOneArchiveIsUnreadable() {
+        replicas.forEach(TestReplica::crash);
+        getArchive(backup).setFailingReads(name -> true);
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).as("a primary of two intact replicas").anyMatch(TestReplica::isPrimary);
     }
 
     @Test

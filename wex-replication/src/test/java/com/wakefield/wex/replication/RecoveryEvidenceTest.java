@@ -58,6 +58,8 @@ class RecoveryEvidenceTest {
     void shouldNotKeepEntriesThatOnlyEmptiedReplicasHaveSaved() {
         backups.forEach(backup -> backup.getDisk().wipe());
         backups.forEach(backup -> backup.getRecordDisk().wipe());
+        oldPrimary.crash();
+        oldPrimary.getDisk().delete(ReplicaState.FILE_NAME);
         replicaSet.getSimulation().getNetwork().heal();
         replicaSet.restartAll();
         replicaSet.saveInputs(10);

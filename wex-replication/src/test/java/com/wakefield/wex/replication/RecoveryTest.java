@@ -91,11 +91,16 @@ class RecoveryTest {
         replicaSet.assertConvergence();
     }
 
-    @Test
-    void shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain(boolean losesStartRecords) {
+        replicaSet.finishBackgroundWork();
         List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
         SimulatedDisk.Image volume = holders.get(0).getDisk().createImage();
         holders.forEach(holder -> holder.getDisk().wipe());
+        if (losesStartRecords) {
+            holders.forEach(holder -> holder.getRecordDisk().wipe());
+        }
 
         assertNoPrimaryAtTwoColdStarts();
 
