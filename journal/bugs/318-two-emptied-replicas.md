@@ -12,7 +12,9 @@ Status: fixed.
 shortened journal, and two prevent the cold election. A peer that has lost `D/started` too cannot tell, so `epoch` also records which peers have had entries.
 The source of an operator's recovery is exempt until the set has resumed from it.
 
-**Test.** Four cases of `RecoveryTest`, from `shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain` on.
+The simulator (seed 501982) then found that the mark was also stored for a journal that a read error hid, so one later lost disk stopped the set. Only a new directory gets it now.
+
+**Test.** `ArchiveFaultTest.shouldNotTakeAJournalThatWasUnreadableAtAnEarlierStartAsEmptied`, and four cases of `RecoveryTest`, from `shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain` on.
 
 **Cost.** One byte in each heartbeat. After two lost disks a set waits for the operator, even if the third journal is complete; copying that journal to a peer keeps the open orders.
-Two more syncs of `epoch` a day. An old disk looks like a lagging one, so beside a second old or empty disk only another node can reveal the loss.
+Two more syncs of `epoch` a day. An old disk looks like a lagging one, so beside a second old or empty disk only another node can reveal the loss ([bug 344](344-backup-hides-two-lost-disks.md)).

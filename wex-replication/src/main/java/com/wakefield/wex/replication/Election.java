@@ -363,7 +363,7 @@ final class Election {
         if (peerSet.getPeers().stream().allMatch(peer -> peer.hasStatusAfter(emptyJournalsNs))) {
             throw new ReplicaStoppedException(
                     "cannot elect a primary: this trading day has begun (" + storage.getStartRecord()
-                            + "), but all three journals are empty. Mount or restore the data directories; if they are lost, run wex admin recover-partition, or for a FIX shard delete that record for all three nodes");
+                            + "), but all three journals are empty. Mount the data directories; if they are lost, restore any backup and run wex admin recover-partition, or for a FIX shard delete that record for all three nodes");
         }
     }
 

@@ -44,11 +44,15 @@ final class ReplicaState implements AutoCloseable {
         this.onEpochChange = onEpochChange;
         long[] stored = ValueFile.read(disk, FILE_NAME, 4 + generations.length);
         epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
+        // In a directory that has survived, an empty journal is unsynced, unreadable or damaged. The last two can be
+        // undone without a recovery, and synced-end shows them.
+        boolean isNewDirectory = stored[2 + generations.length] == 0;
         journalLost = stored[1 + generations.length] != 0
-                || (storage.getJournalEnd().position() == 0
+                || (isNewDirectory
+                        && storage.getJournalEnd().position() == 0
                         && storage.getStartRecord().mayHaveBeenCopy());
         directoryId = DirectoryIds.readId(disk);
-        recoveredDirectoryId = stored[2 + generations.length] == 0 ? directoryId : stored[2 + generations.length];
+        recoveredDirectoryId = isNewDirectory ? directoryId : stored[2 + generations.length];
         knownCopyBits = stored[3 + generations.length];
         Arrays.setAll(
                 generations,

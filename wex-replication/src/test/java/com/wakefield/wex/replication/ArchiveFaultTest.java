@@ -117,6 +117,23 @@ class ArchiveFaultTest {
     }
 
     @Test
+    void shouldNotTakeAJournalThatWasUnreadableAtAnEarlierStartAsEmptied() {
+        TestReplica emptied = replicaSet.getBackups().get(1);
+        replicas.forEach(TestReplica::crash);
+        getArchive(backup).setFailingReads(name -> true);
+        backup.start();
+        replicaSet.finishBackgroundWork();
+        backup.crash();
+        getArchive(backup).setFailingReads(name -> false);
+        emptied.getDisk().wipe();
+        getArchive(emptied).wipe();
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldNotTakeThreeUnreadableJournalsAsEmpty() {
         replicas.forEach(TestReplica::crash);
         replicas.forEach(replica -> getArchive(replica).setFailingReads(name -> true));

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.SegmentHeader;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -160,6 +161,20 @@ class RecoveryTest {
         replicas.forEach(TestReplica::start);
 
         replicaSet.assertConvergence();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 344, message = "replicas that serve without the last inputs")
+    void shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromABackup() {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        holders.get(0).getDisk().restoreImage(images.get(replicas.indexOf(holders.get(0))));
+        holders.get(1).getDisk().wipe();
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).as("replicas that serve without the last inputs").noneMatch(TestReplica::isServing);
     }
 
     @Test
