@@ -315,7 +315,7 @@ final class Election {
                     damagedCount,
                     savedPosition);
         }
-        return !mayHaveLostEntries && hasEveryRecovery() && (damagedCount > 0 || isOwnHistory(statuses));
+        return !mayHaveLostEntries && hasEveryRecovery() && isOwnHistory();
     }
 
     /** A peer that has lost its start record too cannot tell that it had a journal. */
@@ -328,15 +328,20 @@ final class Election {
      * A saved epoch is in two journals. If neither intact peer has it, either one of them has an old disk, or this
      * journal has been continued in a copy of the cluster. Only the second needs files from another directory.
      */
-    private boolean isOwnHistory(List<Peer.Status> statuses) {
-        JournalIndex index = storage.getJournal().getIndex();
+    private boolean isOwnHistory() {
         long savedPosition = storage.getSavedEndRecord().getPosition();
+        JournalIndex index = storage.getJournal().getIndex();
+        long savedEpoch = index.getEndAt(savedPosition).lastEpoch();
         boolean isForeign = state.hasCopiedData()
-                && statuses.stream()
-                        .allMatch(status -> !status.journalLost()
-                                && index.contains(status.journalEnd())
-                                && status.journalEnd().lastEpoch()
-                                        < index.getEndAt(savedPosition).lastEpoch());
+                && peerSet.getPeers().stream()
+                        .allMatch(peer -> !wasEmptied(peer)
+                                && peer.getStatus().journalEnd().lastEpoch() < savedEpoch
+                                && peer.getStatus().syncedEnd().lastEpoch() < savedEpoch);
+        // Two peers with saved entries that this journal lacks exit instead, and name the difference.
+        isForeign &= !peerSet.getPeers().stream()
+                .map(Peer::getStatus)
+                .allMatch(status -> status.recordedSavedPosition()
+                        > index.getEndOfEpoch(status.journalEnd().lastEpoch()).position());
         if (isForeign && !reportedLostEntries) {
             reportedLostEntries = true;
             LOG.error(

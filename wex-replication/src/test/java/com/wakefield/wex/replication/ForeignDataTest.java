@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalIndex;
@@ -187,6 +188,43 @@ class ForeignDataTest {
         intactReplicas.forEach(replica -> replica.getDisk().delete(SavedEndRecord.FILE_NAME));
 
         assertIntactReplicasStop("lacks the saved entries of epoch 2");
+    }
+
+    @Test
+    void shouldNotElectACopyWhileAPeerHasAnUnsavedTail() {
+        TestReplica oldPrimary = replicaSet.waitForPrimary();
+        List<SimulatedDisk.Image> copiedImages = replicaSet.createImages();
+        replicaSet.getBackups().forEach(TestReplica::crash);
+        replicaSet.appendInput(oldPrimary.getReplica());
+        replicaSet.finishBackgroundWork();
+        installOnLastReplica(replicaSet.runOnCopy(copiedImages, () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+        }));
+        assertThat(oldPrimary.readInputIds(LogKind.JOURNAL)).hasSize(1);
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    void shouldElectACopiedJournalWhoseLastEpochADamagedPeerOnceHad() {
+        SimulatedDisk.Image laggingImage = replicas.get(1).getDisk().createImage();
+        replicaSet.saveInputs(3);
+        replicaSet.restartAll();
+        replicaSet.saveInputs(3);
+        replicaSet.finishBackgroundWork();
+        replicas.forEach(TestReplica::crash);
+        replicas.get(0).getDisk().flipBit("journal-0000000000000000.log", SegmentHeader.LENGTH + 700, 0);
+        replicas.get(1).getDisk().restoreImage(laggingImage);
+        installOnLastReplica(lastReplica.getDisk().createImage());
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
     }
 
     @Test
