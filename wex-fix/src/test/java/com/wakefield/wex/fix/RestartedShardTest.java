@@ -180,6 +180,47 @@ class RestartedShardTest {
     }
 
     @Test
+    void shouldCancelBehindReplacesThatWereRefusedBeforeTheReplay() {
+        member.enterOrder("11=Y|55=ZETA");
+        member.enterOrder("11=Z|55=ZETA");
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+        restartShardAndReadEvents(0);
+        member.sendOrder("35=G|11=Y2|41=Y|55=ZETA|47=A");
+        member.sendOrder("35=G|11=Y3|41=Y2|55=ZETA");
+        member.sendOrder("35=G|11=Z2|41=Z|55=ZETA");
+        member.sendOrder("35=G|11=reused|41=Z|55=ZETA|47=A");
+        List.of("35=3", "35=9|5002=107", "35=9|5002=107", "35=3").forEach(member::expectMessage);
+
+        member.send("35=F|11=early|41=Y3");
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+
+        List.of("150=0", "150=0", "150=4|11=early|37=1001").forEach(member::expectMessage);
+        member.send("35=q|11=reused|530=1|55=ACME");
+        member.expectMessage("35=r");
+        member.send("35=F|11=mistyped|41=reused");
+        member.expectMessage("35=9|5002=102");
+        member.send("35=F|11=late|41=Z2");
+        member.expectMessage("150=4|11=late|37=2001");
+    }
+
+    @Test
+    void shouldReleaseCancelsAndSideCancelsInTheirOrder() {
+        List.of("X", "Y", "Z").forEach(clOrdId -> member.enterOrder("55=ZETA|11=" + clOrdId));
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+        restartShardAndReadEvents(0);
+
+        member.send("35=F|11=before|41=X");
+        member.send("35=q|11=bids|530=7|54=1");
+        member.send("35=F|11=after|41=Z");
+        member.expectSilence();
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+
+        IntStream.range(0, 3).forEach(index -> member.expectMessage("150=0"));
+        List.of("150=4|11=before", "150=4", "150=4", "35=r|533=2", "35=9|11=after|5002=103")
+                .forEach(member::expectMessage);
+    }
+
+    @Test
     void shouldReplaceAnEarlierShortSale() {
         member.enterOrder("11=A|54=5");
         restartShardAndReadEvents(1);

@@ -152,7 +152,7 @@ final class SessionProtocol {
             sequenceMessage(fields, msgSeqNum);
         } catch (InvalidFieldException e) {
             server.getCounters().sessionRejectCount++;
-            server.getRequestParser().parseAlias(fields, account.session()).ifPresent(server.getInputs()::appendInput);
+            server.getRequestParser().parseAlias(fields, account.session()).ifPresent(this::journalAlias);
             session.send(SessionMessages.createReject(msgSeqNum, fields, e));
             if (Headers.endsSession(e)) {
                 logOut(String.valueOf(e.getMessage()));
@@ -280,15 +280,24 @@ final class SessionProtocol {
         }
         batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
         batchArrivalNs = transport.getSocketArrivalNs();
-        if (server.getLimits().exceedsMemoryShare(account.session())) {
-            session.restrictToCancels();
-        }
+        checkMemoryShare();
         boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
         server.getCounters().localBusyCount += busy ? 1 : 0;
         DirectBuffer input =
                 server.getRequestParser().parse(fields, account.session(), refusedTag, busy, isReplayed, logonTimeMs);
         server.getInputs().appendInput(input);
         server.getAdmission().onRequestAppended(arrivalNs);
+    }
+
+    private void journalAlias(DirectBuffer input) {
+        checkMemoryShare();
+        server.getInputs().appendInput(input);
+    }
+
+    private void checkMemoryShare() {
+        if (account.protocol().isTrading() && server.getLimits().exceedsMemoryShare(account.session())) {
+            session.restrictToCancels();
+        }
     }
 
     private boolean refusesOrder(Fields fields, long msgSeqNum) {

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import java.util.function.IntPredicate;
 
 /**
  * Releases the cancels and mass cancels that have waited for the first replay of a partition. The replay has shown
@@ -22,9 +23,8 @@ final class HeldCancelProcessor {
         boolean isFirstReplay = !session.isReplayed(partition);
         session.replayedPartitions.set(partition);
         answerDuplicates(session);
-        releaseCancels(session);
+        releaseCancels(session, replayed -> isFirstReplay && replayed == partition);
         if (isFirstReplay) {
-            requests.getSideCancels().coverReplayedOrders(session, replayed -> replayed == partition);
             state.getListener().onPartitionReplayed(session, partition);
         }
         requests.getSideCancels().continueRequests(session);
@@ -33,9 +33,8 @@ final class HeldCancelProcessor {
     void onDayReplayed(SessionState session) {
         if (!session.hasReplayedDay) {
             answerDuplicates(session);
-            requests.getSideCancels().coverReplayedOrders(session, partition -> !session.isReplayed(partition));
             session.hasReplayedDay = true;
-            releaseCancels(session);
+            releaseCancels(session, partition -> !session.replayedPartitions.get(partition));
         }
         requests.getSideCancels().continueRequests(session);
     }
@@ -52,10 +51,13 @@ final class HeldCancelProcessor {
         });
     }
 
-    private void releaseCancels(SessionState session) {
+    private void releaseCancels(SessionState session, IntPredicate newPartitions) {
         session.pendingRequests.forEach(pending -> {
             if (PendingRequests.isHeld(pending)) {
                 requests.releaseCancel(session, pending);
+            } else if (SideCancelProcessor.isSideCancel(pending)
+                    && !state.getFormat().isBefore(FixFormat.V4)) {
+                requests.getSideCancels().coverReplayedOrders(session, pending, newPartitions);
             } else if (session.hasReplayedDay && SessionState.isMassCancelWithDigest(pending.request())) {
                 // The partitions that have it already treat it as after a new login.
                 state.getListener()

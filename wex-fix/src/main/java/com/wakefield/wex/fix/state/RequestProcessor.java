@@ -62,6 +62,7 @@ final class RequestProcessor {
             }
             return;
         }
+        session.unresolvedAliases.remove(input.buffer(), ClOrdIds.getOffset(input));
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
         // Busy would say that no earlier copy has taken effect.
@@ -86,11 +87,15 @@ final class RequestProcessor {
     }
 
     void onAlias(SessionState session, FixAliasInputDecoder input) {
-        Order order =
-                findOrder(session, input.buffer(), input.offset() + FixAliasInputDecoder.targetClOrdIdEncodingOffset());
+        int offset = input.offset() + FixAliasInputDecoder.clOrdIdEncodingOffset();
+        int targetOffset = input.offset() + FixAliasInputDecoder.targetClOrdIdEncodingOffset();
+        Order order = findOrder(session, input.buffer(), targetOffset);
         if (order != null) {
-            addRefusedClOrdId(
-                    session, input.buffer(), input.offset() + FixAliasInputDecoder.clOrdIdEncodingOffset(), order);
+            addRefusedClOrdId(session, input.buffer(), offset, order);
+        } else if (!session.usedClOrdIds
+                .select(input.buffer(), offset, state.getFormat())
+                .isUsed()) {
+            addUnresolvedAlias(session, input.buffer(), offset, targetOffset);
         }
     }
 
@@ -219,6 +224,9 @@ final class RequestProcessor {
 
     private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         Order order = findTarget(session, input);
+        if (order == null) {
+            addUnresolvedAlias(session, input.buffer(), ClOrdIds.getOffset(input), ClOrdIds.getTargetOffset(input));
+        }
         if (order == null && reason == FixReason.UNVERIFIABLE_RESEND.getCode()) {
             sendReject(session, input, null, reason);
             return;
@@ -290,6 +298,12 @@ final class RequestProcessor {
             session.getOwnOrders().addAlias(order, createUnrecordedKey(session, input));
         } else {
             addRefusedClOrdId(session, input.buffer(), ClOrdIds.getOffset(input), order);
+        }
+    }
+
+    private void addUnresolvedAlias(SessionState session, DirectBuffer buffer, int offset, int targetOffset) {
+        if (mustHoldCancel(session, null) && !session.exceededMemoryShare) {
+            session.unresolvedAliases.add(buffer, offset, targetOffset);
         }
     }
 
@@ -424,9 +438,12 @@ final class RequestProcessor {
     private @Nullable Order findOrder(SessionState session, DirectBuffer buffer, int offset) {
         UsedClOrdIds clOrdId = session.usedClOrdIds.select(buffer, offset, state.getFormat());
         Order order = clOrdId.findOrder(session.getOwnOrders());
-        return order != null || clOrdId.isUsed()
+        if (order == null && !clOrdId.isUsed()) {
+            order = session.getOwnOrders().findByFirstOrderId(session.refusedClOrdIds.findFirstOrderId(buffer, offset));
+        }
+        return order != null || clOrdId.isRecovered()
                 ? order
-                : session.getOwnOrders().findByFirstOrderId(session.refusedClOrdIds.findFirstOrderId(buffer, offset));
+                : session.getOwnOrders().findByAlias(session.unresolvedAliases.findTargetDigest(buffer, offset));
     }
 
     private boolean isBeforeV4() {

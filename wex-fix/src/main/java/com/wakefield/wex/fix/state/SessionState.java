@@ -22,6 +22,7 @@ public final class SessionState {
     final UsedClOrdIds usedClOrdIds;
     final PendingRequests pendingRequests;
     final RefusedClOrdIds refusedClOrdIds;
+    final UnresolvedAliases unresolvedAliases;
     final EventIndex events;
     final SideCancels sideCancels;
     final UnsentCancels unsentCancels = new UnsentCancels();
@@ -75,6 +76,7 @@ public final class SessionState {
         this.usedClOrdIds = new UsedClOrdIds(arena, hashSeed);
         this.pendingRequests = new PendingRequests(arena, hashSeed, firstRequestId);
         this.refusedClOrdIds = new RefusedClOrdIds(arena, hashSeed);
+        this.unresolvedAliases = new UnresolvedAliases(arena, hashSeed);
         this.events = new EventIndex(arena, hashSeed);
         this.sideCancels = new SideCancels(arena, hashSeed);
         this.messageStore = new MessageStore(arena, hashSeed);
@@ -233,6 +235,7 @@ public final class SessionState {
             output.writeInt(partition);
         }
         refusedClOrdIds.writeTo(output);
+        unresolvedAliases.writeTo(output);
         events.writeTo(output);
         sideCancels.writeTo(output);
         unsentCancels.writeTo(output);
@@ -270,6 +273,7 @@ public final class SessionState {
             replayedPartitions.set(input.readInt());
         }
         refusedClOrdIds.readFrom(input);
+        unresolvedAliases.readFrom(input);
         events.readFrom(input);
         sideCancels.readFrom(input);
         unsentCancels.readFrom(input);

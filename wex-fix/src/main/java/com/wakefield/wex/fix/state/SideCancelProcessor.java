@@ -62,17 +62,15 @@ final class SideCancelProcessor {
         return true;
     }
 
-    /** Lets the unanswered requests cover the orders that have waited for the replay of {@code partitions}. */
-    void coverReplayedOrders(SessionState session, IntPredicate partitions) {
-        for (long requestId : session.sideCancels.getRequestIds()) {
-            SideCancels.Progress progress = session.sideCancels.getProgress(requestId);
-            if (!progress.isDuplicate) {
-                FixRequestInputDecoder input = requireNonNull(session.pendingRequests.find(requestId));
-                LongArrayList lists = detachLists(
-                        session, input, order -> !order.hasKnownTerms() && partitions.test(order.getPartition()));
-                progress.isPartitionReplayed |= input.request().symbol() != Symbols.ALL && !lists.isEmpty();
-                startBatches(session, requestId, lists);
-            }
+    /** Lets the mass cancel {@code pending} cover the orders that have waited for the replay of {@code partitions}. */
+    void coverReplayedOrders(SessionState session, FixRequestInputDecoder pending, IntPredicate partitions) {
+        SideCancels.Progress progress =
+                session.sideCancels.getProgress(pending.request().requestId());
+        if (!progress.isDuplicate) {
+            LongArrayList lists = detachLists(
+                    session, pending, order -> !order.hasKnownTerms() && partitions.test(order.getPartition()));
+            progress.isPartitionReplayed |= pending.request().symbol() != Symbols.ALL && !lists.isEmpty();
+            startBatches(session, progress.requestId, lists);
         }
     }
 

@@ -1,0 +1,49 @@
+package com.wakefield.wex.fix.state;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+
+/**
+ * The ClOrdIDs of cancels and replaces whose order had not been replayed yet. Each maps to the digest under which the
+ * replay makes that order known.
+ */
+final class UnresolvedAliases {
+    private final LongTable targetDigestsByDigest;
+    private boolean hasEntries;
+
+    UnresolvedAliases(Arena arena, long hashSeed) {
+        targetDigestsByDigest = LongTable.createMap(arena, hashSeed);
+    }
+
+    /** Adds the ClOrdID at {@code offset}, for the order that the one at {@code targetOffset} names. */
+    void add(DirectBuffer buffer, int offset, int targetOffset) {
+        long targetDigest = findTargetDigest(buffer, targetOffset);
+        targetDigestsByDigest.put(
+                UsedClOrdIds.computeDigest(buffer, offset),
+                targetDigest == 0 ? UsedClOrdIds.computeDigest(buffer, targetOffset) : targetDigest);
+        hasEntries = true;
+    }
+
+    void remove(DirectBuffer buffer, int offset) {
+        if (findTargetDigest(buffer, offset) != 0) {
+            targetDigestsByDigest.remove(UsedClOrdIds.computeDigest(buffer, offset));
+        }
+    }
+
+    /** Returns 0 if the ClOrdID at {@code offset} is absent. */
+    long findTargetDigest(DirectBuffer buffer, int offset) {
+        return hasEntries ? targetDigestsByDigest.get(UsedClOrdIds.computeDigest(buffer, offset)) : 0;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        targetDigestsByDigest.writeTo(output);
+        output.writeBoolean(hasEntries);
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        targetDigestsByDigest.readFrom(input);
+        hasEntries = input.readBoolean();
+    }
+}
