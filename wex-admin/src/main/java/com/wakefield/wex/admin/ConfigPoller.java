@@ -11,6 +11,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,9 +43,13 @@ final class ConfigPoller {
     private final Listener listener;
     private final Timer timer;
     private final Map<Endpoint, AdminConnection> connections = new LinkedHashMap<>();
+    private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
     private int partition;
     private long lastQuorumNs;
     private boolean hasWarned;
+
+    /** Whether the last poll has had its quorum. */
+    private boolean isIdle;
 
     ConfigPoller(EventLoop loop, Credentials credentials, int firstPartition, Listener listener) {
         this.loop = loop;
@@ -56,11 +61,21 @@ final class ConfigPoller {
         timer.schedule(0);
     }
 
+    /** Polls as soon as possible, and runs {@code callback} after the quorum of a poll that follows this call. */
+    void requestPoll(Runnable callback) {
+        callbacks.add(callback);
+        if (isIdle) {
+            timer.schedule(Math.max(0, lastQuorumNs + MIN_RETRY_DELAY_NS - loop.getNowNs()));
+        }
+    }
+
     private final class Poll {
+        private final int callbackCount = callbacks.size();
         private int replyCount;
         private int failureCount;
 
         void sendRequests() {
+            isIdle = false;
             ConfigVersion version = listener.getVersion();
             partition %= version.config().getPartitionCount();
             connections.values().removeIf(AdminConnection::isClosed);
@@ -87,8 +102,12 @@ final class ConfigPoller {
             if (++replyCount == ConfigOperations.QUORUM) {
                 lastQuorumNs = loop.getNowNs();
                 hasWarned = false;
-                timer.schedule(POLL_INTERVAL_NS);
+                isIdle = true;
+                timer.schedule(callbacks.size() > callbackCount ? MIN_RETRY_DELAY_NS : POLL_INTERVAL_NS);
                 listener.onQuorum();
+                for (int count = 0; count < callbackCount; count++) {
+                    callbacks.remove().run();
+                }
             }
         }
 

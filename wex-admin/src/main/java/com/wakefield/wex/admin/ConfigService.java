@@ -38,6 +38,7 @@ public final class ConfigService {
     private final Credentials nodeCredentials;
     private final Function<ConfigVersion, CompletableFuture<?>> applier;
     private final ConfigAcceptor acceptor;
+    private final ConfigPoller poller;
     private ConfigVersion version;
     private boolean areEditableFilesCurrent;
     private volatile NodeConfig runningNode;
@@ -74,7 +75,7 @@ public final class ConfigService {
         int partition = node.kind() == NodeKind.REPLICA
                 ? node.partition() + 1
                 : loop.getRandom().nextInt(version.config().getPartitionCount());
-        new ConfigPoller(loop, nodeCredentials, partition, new PollListener());
+        this.poller = new ConfigPoller(loop, nodeCredentials, partition, new PollListener());
     }
 
     /** Returns what the nodes of {@code directory} log in with at each other's admin ports. */
@@ -85,6 +86,11 @@ public final class ConfigService {
     /** Call this before the node opens the ports of {@code node}. Thread-safe. */
     public void setRunningNode(NodeConfig node) {
         runningNode = node;
+    }
+
+    /** Runs {@code callback} once the applier has been given every change that was complete before this call. */
+    public void refreshConfig(Runnable callback) {
+        poller.requestPoll(callback);
     }
 
     private void requireCurrentLogins(String username) {

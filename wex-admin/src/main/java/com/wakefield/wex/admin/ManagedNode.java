@@ -2,6 +2,7 @@ package com.wakefield.wex.admin;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.transport.Node;
+import java.util.function.Consumer;
 
 /** A node that operators control while it runs. Its methods and its handlers run on the node's event loop. */
 public interface ManagedNode extends Node {
@@ -13,6 +14,13 @@ public interface ManagedNode extends Node {
      * repeat revisions. It has the trading day and the partition count that the node was created with.
      */
     default void onConfigChange(ClusterConfig config) {}
+
+    /**
+     * Called once, before the event loop starts. {@code refresher} reads the configuration from the replicas, and runs
+     * its argument on the event loop after {@link #onConfigChange} has had any change. It never runs it after the day's
+     * end.
+     */
+    default void setConfigRefresher(Consumer<Runnable> refresher) {}
 
     /** Returns whether the node is not ready because, among any other causes, it cannot serve {@code partition}. */
     default boolean lacksPartition(int partition) {

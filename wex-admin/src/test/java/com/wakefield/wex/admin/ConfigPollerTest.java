@@ -18,10 +18,13 @@ import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigPollerTest {
     private static final Credentials CREDENTIALS = new Credentials("node", "the-secret-of-the-cluster");
@@ -62,6 +65,25 @@ class ConfigPollerTest {
         simulation.runFor(Duration.ofMillis(50));
 
         assertThat(receivedRevision).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldAnswerARequestOnlyWithALaterPoll(boolean isPollInFlight) {
+        SimulatedProcess process = simulation.startProcess("gateway");
+        simulation
+                .getNetwork()
+                .getLink("host", "gateway")
+                .setLatencyNs(Duration.ofMillis(50).toNanos());
+        ConfigPoller poller = new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofMillis(isPollInFlight ? 175 : 1_000));
+        List<Long> confirmedRevisions = new ArrayList<>();
+
+        publishedRevision = 7;
+        process.execute(() -> poller.requestPoll(() -> confirmedRevisions.add(receivedRevision)));
+        simulation.runFor(Duration.ofMillis(300));
+
+        assertThat(confirmedRevisions).containsExactly(7L);
     }
 
     private final class RevisionRecorder implements ConfigPoller.Listener {

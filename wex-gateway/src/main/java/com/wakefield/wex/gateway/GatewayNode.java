@@ -27,6 +27,7 @@ import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node.Role;
 import com.wakefield.wex.transport.Pacing;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final List<PartitionClient> partitions;
     private final MemberConnections connections;
     private final LoginLimiter loginLimiter;
+    private final RefusalVerifier refusalVerifier;
     private final RequestMeter requestMeter;
     private final GatewayPeers peers;
     private final Network.Listener listener;
@@ -78,7 +80,9 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 .mapToObj(partition ->
                         new PartitionClient(loop, config, node, partition, directory, hedgeLimiter, heldLoginFile))
                 .toList();
-        this.connections = new MemberConnections(loop, maxTotalBufferedBytes);
+        this.refusalVerifier =
+                new RefusalVerifier(loop, config.revision(), () -> IsolationDetector.isIsolated(partitions));
+        this.connections = new MemberConnections(loop, maxTotalBufferedBytes, refusalVerifier);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         this.requestMeter = new RequestMeter(loop, config.getPartitionCount());
         this.peers = new GatewayPeers(loop, config, node, partitions);
@@ -142,6 +146,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public void onConfigChange(ClusterConfig config) {
         directory.applyConfig(config);
+        refusalVerifier.setRevision(config.revision());
         fixNodeHandler.onConfigChange(config);
         peers.applyConfig(config);
         connections.onDirectoryChange();
@@ -168,8 +173,13 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     }
 
     @Override
-    public boolean hasCurrentPasswords() {
-        return !IsolationDetector.isIsolated(partitions);
+    public void verifyRefusal(Consumer<Boolean> onDecision) {
+        refusalVerifier.verifyRefusal(onDecision);
+    }
+
+    @Override
+    public void setConfigRefresher(Consumer<Runnable> refresher) {
+        refusalVerifier.setConfigRefresher(refresher);
     }
 
     @Override

@@ -54,6 +54,7 @@ final class MemberConnection implements ConnectionHandler {
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
     private @Nullable MemberLogin login;
+    private boolean isRefused;
     private boolean isLoginClosed;
     private boolean forwardsQueries;
     private boolean hasSentQuery;
@@ -194,6 +195,9 @@ final class MemberConnection implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection source, Frame frame) {
+        if (isRefused) {
+            return;
+        }
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
             login.onRequest(frame.decode(requestDecoder), Math.min(connection.getArrivalNs(), expectedArrivalNs));
         } else if (frame.getType() == InputTimeDecoder.TEMPLATE_ID
@@ -254,14 +258,17 @@ final class MemberConnection implements ConnectionHandler {
 
     /** A rejection is final, so it must not rest on a configuration that may be out of date. */
     private void rejectByConfig(LoginRejectReason reason) {
-        if (IsolationDetector.isIsolated(partitions)) {
-            connection.disconnect(
-                    DisconnectReason.CLOSED,
-                    reason + " on trading day " + directory.getTradingDay()
-                            + ", but this gateway is cut off and may have missed a change");
-        } else {
-            reject(reason, 0);
-        }
+        isRefused = true;
+        connections.getRefusalVerifier().verifyRefusal(isFinal -> {
+            if (isFinal) {
+                reject(reason, 0);
+            } else {
+                connection.disconnect(
+                        DisconnectReason.CLOSED,
+                        reason + " on trading day " + directory.getTradingDay()
+                                + ", but this gateway may have missed a change");
+            }
+        });
     }
 
     private void answerGatewayQuery(int partition) {

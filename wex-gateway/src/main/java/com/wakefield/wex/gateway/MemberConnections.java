@@ -27,17 +27,23 @@ final class MemberConnections {
 
     private final long maxTotalBufferedBytes;
     private final MemberMover mover;
+    private final RefusalVerifier refusalVerifier;
     private final MergeBudget mergeBudget = new MergeBudget();
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
     private final Map<Integer, SentReports> closedLoginsBySession = new HashMap<>();
 
-    MemberConnections(EventLoop loop, long maxTotalBufferedBytes) {
+    MemberConnections(EventLoop loop, long maxTotalBufferedBytes, RefusalVerifier refusalVerifier) {
+        this.refusalVerifier = refusalVerifier;
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
         this.mover = new MemberMover(loop);
         loop.createTimer(this::enforceMemoryLimit).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
         loop.createTimer(() -> connections.forEach(MemberConnection::trimBuffers))
                 .scheduleRepeating(TRIM_INTERVAL_NS);
+    }
+
+    RefusalVerifier getRefusalVerifier() {
+        return refusalVerifier;
     }
 
     MemberMover getMover() {

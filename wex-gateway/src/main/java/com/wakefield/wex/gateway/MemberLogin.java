@@ -182,6 +182,7 @@ final class MemberLogin {
 
     // A status with a lower login number comes from a replica that has not applied this login yet.
     private void onOwnStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
+        partitions.get(partition).getLogins().recordLoginNumber(id.session(), status.loginNumber());
         boolean isConfirmed = routes[partition].isConfirmed();
         if (!isConfirmed && resumeChecks[partition].showsTakeover(status, id.clientId())) {
             member.reject(LoginRejectReason.SUPERSEDED, status.loginNumber());
@@ -250,6 +251,11 @@ final class MemberLogin {
             return;
         }
         if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(index -> resumeChecks[index].isValid())) {
+            int usedLoginNumber = findUsedLoginNumber();
+            if (id.number() <= usedLoginNumber) {
+                member.reject(LoginRejectReason.STALE_LOGIN_NUMBER, usedLoginNumber);
+                return;
+            }
             phase = Phase.AWAITING_CONFIRMATIONS;
             phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
             for (PartitionClient partition : partitions) {
@@ -263,6 +269,19 @@ final class MemberLogin {
         if (phase == Phase.STORING && (pendingWriteCount == 0 || loop.getNowNs() >= phaseDeadlineNs)) {
             acceptLogin();
         }
+    }
+
+    /**
+     * Returns the highest login number that is known to be used, or 0 while a primary can judge that itself. A stale
+     * login that closed before a partition could reject it would never set its grace period.
+     */
+    private int findUsedLoginNumber() {
+        return partitions.stream().anyMatch(PartitionClient::hasResponsivePrimary)
+                ? 0
+                : partitions.stream()
+                        .mapToInt(partition -> partition.getLogins().getHighestLoginNumber(id.session()))
+                        .max()
+                        .orElse(0);
     }
 
     /** The grace period must reach a partition that has not confirmed this login, even if every gateway restarts. */

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class PartitionLogins {
     private final EventLoop loop;
     private final Set<LoginId> connectedLogins = new LinkedHashSet<>();
     private final Map<LoginId, UnsavedInput> unsavedInputs = new LinkedHashMap<>();
+    private final Map<Integer, Integer> highestLoginNumbersBySession = new HashMap<>();
     private final PartitionClient partition;
     private final HeldLoginFile file;
 
@@ -49,6 +51,15 @@ final class PartitionLogins {
         this.partition = partition;
         this.file = file;
         file.listEntries(partition.getIndex()).forEach(this::restoreInput);
+    }
+
+    /** Returns the highest login number of {@code session} that the partition has reported or will get from here. */
+    int getHighestLoginNumber(int session) {
+        return highestLoginNumbersBySession.getOrDefault(session, 0);
+    }
+
+    void recordLoginNumber(int session, int loginNumber) {
+        highestLoginNumbersBySession.merge(session, loginNumber, Math::max);
     }
 
     /** Tells this and every later primary whether a login is connected, for cancel on disconnect. */
@@ -79,6 +90,7 @@ final class PartitionLogins {
 
     /** Only a trading login has a grace period, and so needs copies at other gateways. */
     void onAccepted(LoginId login, boolean isTrading) {
+        recordLoginNumber(login.session(), login.number());
         removePredecessors(login, loop.getNowNs());
         UnsavedInput input = unsavedInputs.get(login);
         if (input != null && isTrading) {
@@ -134,6 +146,7 @@ final class PartitionLogins {
 
     /** The link's sequence numbers start again, after a recovery that has canceled all orders. */
     void onLinkReset() {
+        highestLoginNumbersBySession.clear();
         removeInputs((login, input) -> input.linkSequence != NOT_FORWARDED);
     }
 
@@ -171,7 +184,7 @@ final class PartitionLogins {
     }
 
     private void storeInput(UnsavedInput input) {
-        long timestampNs = loop.getClock().getWallClockNs() - (loop.getNowNs() - input.submissionNs);
+        long timestampNs = loop.getClock().getWallClockNs() - (loop.getClock().getMonotonicNs() - input.submissionNs);
         input.fileEntry = new HeldLoginFile.Entry(partition.getIndex(), timestampNs, input.frame);
         file.addEntry(input.fileEntry);
     }
@@ -179,7 +192,8 @@ final class PartitionLogins {
     /** The login's connection has closed with the previous process. Its copy goes to the other gateways again. */
     private void restoreInput(HeldLoginFile.Entry entry) {
         long ageNs = Math.max(0, loop.getClock().getWallClockNs() - entry.timestampNs());
-        UnsavedInput input = new UnsavedInput(entry.frame(), loop.getNowNs() - ageNs);
+        // The loop has not run yet, so its own time precedes the warm-up.
+        UnsavedInput input = new UnsavedInput(entry.frame(), loop.getClock().getMonotonicNs() - ageNs);
         input.acceptanceNs = loop.getNowNs();
         input.fileEntry = entry;
         input.closed = true;

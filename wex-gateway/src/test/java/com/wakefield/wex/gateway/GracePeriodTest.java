@@ -11,6 +11,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
@@ -20,6 +21,7 @@ import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
+import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -145,6 +147,21 @@ class GracePeriodTest {
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
     }
 
+    @Test
+    void shouldApplyTheSettingOfARestartedClientWhileAllPartitionsAreDown() {
+        restartClientDuringOutage(0);
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 347, message = "CANCELED")
+    void shouldApplyTheSettingOfARestartedClientAtAGatewayThatHasNotServedIt() {
+        restartClientDuringOutage(1);
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 1000", "0, 1100", "1, 1000", "1, 1100"})
     void shouldKeepTheOrdersWhenTheGatewayIsCutFromTheNextPrimary(int backupIndex, int idleMs) {
@@ -233,6 +250,21 @@ class GracePeriodTest {
         gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
         gateways.forEach(exchange::start);
         exchange.resumePartition(0);
+        exchange.runForMs(8_000);
+    }
+
+    private void restartClientDuringOutage(int gatewayIndex) {
+        enterOrder(0).getConnection().close();
+        exchange.pausePartition(0);
+        exchange.pausePartition(1);
+        List<Endpoint> gateway = List.of(exchange.getGatewayEndpoints().get(gatewayIndex));
+        TestMember restarted = exchange.connect(
+                new SessionOptions(gateway, exchange.getCredentials(1), TRADING_DAY).withCancelOnDisconnectMs(1_000));
+        exchange.waitUntil(restarted.getSession()::isLoggedIn);
+        restarted.getProcess().crash();
+        exchange.runForMs(100);
+        exchange.resumePartition(0);
+        exchange.resumePartition(1);
         exchange.runForMs(8_000);
     }
 

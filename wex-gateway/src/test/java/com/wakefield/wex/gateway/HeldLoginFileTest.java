@@ -13,6 +13,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,22 @@ class HeldLoginFileTest {
         assertThat(resumePartition().contains(CANCELED)).isEqualTo(isCanceled);
         assertThat(getDisk(0).listFiles()).isEmpty();
         assertThat(getDisk(1).listFiles()).isEmpty();
+    }
+
+    @Test
+    void shouldNotAddTheStartUpTimeToTheAgeOfAStoredLogin() {
+        logInDuringOutage(0, 1_000);
+        crashGateways();
+        SimulatedProcess process = getHost(gateways.get(0)).startProcess();
+        process.pause();
+        exchange.runForMs(10_000);
+
+        GatewayNode node = new GatewayNode(process.getLoop(), getDisk(0), exchange.getConfig(), gateways.get(0));
+        process.resume();
+        exchange.resumePartition(0);
+        exchange.waitUntil(node::isReady);
+
+        assertThat(resumePartition()).contains(CANCELED);
     }
 
     @Test

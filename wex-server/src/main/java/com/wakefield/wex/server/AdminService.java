@@ -48,6 +48,11 @@ final class AdminService implements AutoCloseable {
         configService.setRunningNode(node);
     }
 
+    /** See {@link ConfigService#refreshConfig}. {@code callback} runs on the admin thread. */
+    void refreshConfig(Runnable callback) {
+        loop.execute(() -> configService.refreshConfig(callback));
+    }
+
     synchronized ConfigVersion getVersion() {
         return requireNonNull(version);
     }

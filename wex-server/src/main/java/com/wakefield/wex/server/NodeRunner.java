@@ -124,6 +124,7 @@ final class NodeRunner {
         }
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
+        node.setConfigRefresher(callback -> admin.refreshConfig(() -> loop.execute(() -> runUnlessEnded(callback))));
         startServices(node, registry, archiveLink);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
@@ -252,6 +253,12 @@ final class NodeRunner {
                     .join();
         }
         return affinity;
+    }
+
+    private void runUnlessEnded(Runnable task) {
+        if (!hasEnded) {
+            task.run();
+        }
     }
 
     private void applyVersion(ManagedNode node, ConfigVersion newVersion) {

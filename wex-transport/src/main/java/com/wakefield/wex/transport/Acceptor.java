@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport;
 
 import com.wakefield.wex.protocol.ProtocolVersion;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The application behind a listening socket. */
@@ -9,9 +10,12 @@ public interface Acceptor {
     @Nullable
     String findPassword(String username);
 
-    /** Returns whether a failed authentication is final. Otherwise the client is told to try another server. */
-    default boolean hasCurrentPasswords() {
-        return true;
+    /**
+     * Passes {@code onDecision}, now or later, whether a failed authentication is final. Otherwise the client is told
+     * to try again.
+     */
+    default void verifyRefusal(Consumer<Boolean> onDecision) {
+        onDecision.accept(true);
     }
 
     /** Returns the oldest protocol version that {@code username} may use. Nodes must all have the current one. */

@@ -23,6 +23,7 @@ final class ServerHandshake implements ConnectionHandler {
     private final @Nullable NodeIdentity identity;
     private final UnauthenticatedConnections<Connection> unauthenticated;
     private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
+    private boolean isRefused;
 
     ServerHandshake(
             Signer signer,
@@ -48,6 +49,9 @@ final class ServerHandshake implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, Frame frame) {
+        if (isRefused) {
+            return;
+        }
         if (frame.getType() == IntroductionDecoder.TEMPLATE_ID) {
             checkIdentity(connection, NodeIdentity.decode(frame.decode(new IntroductionDecoder())));
             return;
@@ -101,12 +105,14 @@ final class ServerHandshake implements ConnectionHandler {
 
     private void refuseCredentials(Connection connection) {
         String cause = "unknown username or wrong password";
-        if (acceptor.hasCurrentPasswords()) {
-            connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, cause);
-        } else {
-            connection.disconnect(
-                    DisconnectReason.CLOSED, cause + ", but this node is cut off and may have missed a change");
-        }
+        isRefused = true;
+        acceptor.verifyRefusal(isFinal -> {
+            if (isFinal) {
+                connection.disconnect(DisconnectReason.AUTHENTICATION_FAILED, cause);
+            } else {
+                connection.disconnect(DisconnectReason.CLOSED, cause + ", but this node may have missed a change");
+            }
+        });
     }
 
     private void checkIdentity(Connection connection, NodeIdentity client) {
