@@ -22,4 +22,5 @@ reserves a higher one. Either `next-day` loses its reservation and reads again, 
 `OperatorCommandsTest.shouldJournalOnlyInputsWithoutOutputForAChangeAfterTheEndOfTheDay` cover the two mechanisms.
 
 **Cost.** One more round trip for the refused commands, and three more for the others after the end of the day. A command that is overtaken by a
-day with fewer partitions is audited, but fails because the removed ones do not answer.
+day with another number of partitions is audited, but fails as incomplete; see bugs [350](350-overtaken-command-misses-partition.md) and
+[351](351-overtaken-reference-price.md).

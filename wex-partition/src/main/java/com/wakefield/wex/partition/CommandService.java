@@ -180,7 +180,7 @@ final class CommandService {
         }
         boolean hasEnded = engine.hasCommand(ReservedCommandIds.END_OF_DAY);
         if (engine.hasCommand(command.commandId())) {
-            return CompletableFuture.completedFuture(new Outcome(List.of(), hasEnded));
+            return CompletableFuture.completedFuture(new Outcome(List.of(), tradingDay, hasEnded));
         }
         if (hasEnded && command.tradingDay() != MarketOperations.ANY_DAY) {
             throw new OperationException("trading day " + tradingDay + " has ended; run 'wex admin next-day'");
@@ -191,7 +191,7 @@ final class CommandService {
                 replica.getServingEpoch(),
                 new ArrayDeque<>(),
                 encodeInputs(operator, command, hasEnded),
-                new Outcome(new ArrayList<>(), hasEnded),
+                new Outcome(new ArrayList<>(), tradingDay, hasEnded),
                 new CompletableFuture<>());
         pendingCommand = pending;
         if (command.configRevision() == 0 || hasEnded) {

@@ -50,9 +50,10 @@ public final class MarketOperations {
      * The result of a journaled command.
      *
      * @param remainingDifferences those from the files that the matcher could not adopt
+     * @param tradingDay that of the journal
      * @param ended whether the command may follow the end of the day in the journal
      */
-    public record Outcome(List<String> remainingDifferences, boolean ended) {}
+    public record Outcome(List<String> remainingDifferences, int tradingDay, boolean ended) {}
 
     /**
      * A partition's state after the journal up to {@code position}.

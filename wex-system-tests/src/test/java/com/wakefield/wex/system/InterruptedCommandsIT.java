@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.admin.ConfigOperations;
+import com.wakefield.wex.cli.Wex;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterFile;
@@ -21,6 +22,8 @@ import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.server.MaintenanceOperations;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -163,6 +166,30 @@ class InterruptedCommandsIT extends SystemTestBase {
         command.expectSuccess();
         assertThat(runAdmin("audit")).containsPattern("admin +- +disable-member member-2");
         assertThat(runAdmin("status").lines().skip(1)).allMatch(row -> row.contains("member-2"));
+    }
+
+    @Test
+    void shouldFailAnOvertakenCommandThatAnAddedPartitionLacks() {
+        startCluster(1);
+        runAdmin("disable-member member-3");
+        runAdmin("close");
+
+        expectFailureIfOvertakenAndRepeat("enable-member member-3", " --partitions 2" + allocatePorts());
+
+        assertThat(runAdmin("status")).doesNotContain("member-3");
+    }
+
+    @Test
+    void shouldFailAnOvertakenReferencePriceThatTheNewDayLacks() {
+        startCluster(1);
+        runWex("order enter --dir D --session 1 buy 1 ACME 12");
+        runWex("order enter --dir D --session 2 sell 1 ACME 12");
+        runAdmin("close");
+
+        expectFailureIfOvertakenAndRepeat("set-reference-price ACME 10", "");
+
+        runAdmin("open");
+        assertThat(workingDirectory.resolve("D/symbols.csv")).content().contains("ACME,10.00,");
     }
 
     @Test
@@ -473,6 +500,29 @@ class InterruptedCommandsIT extends SystemTestBase {
         TextFiles.write(workingDirectory.resolve("listed.csv"), "symbol,reference_price\nACME,10\nZETA,10\n");
         createCluster("--sessions 3 --symbols listed.csv --set reserved_orders=1000 --partitions " + partitionCount);
         firstDay = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+    }
+
+    /** Runs next-day when the command warns of a missed node, which it does after publishing and before journaling. */
+    private void expectFailureIfOvertakenAndRepeat(String arguments, String nextDayOptions) {
+        killNodes(findNodes(hasField("kind", "gateway")));
+        StringWriter errors = new StringWriter();
+        PrintWriter errorWriter = new PrintWriter(errors) {
+            @Override
+            public void println(String line) {
+                super.println(line);
+                if (line.startsWith("warning: these nodes")) {
+                    runAdmin("next-day " + firstDay.plusDays(1) + nextDayOptions);
+                }
+            }
+        };
+
+        int status = Wex.createCommandLine()
+                .setErr(errorWriter)
+                .execute(("admin " + arguments + " --dir " + workingDirectory.resolve("D")).split(" "));
+
+        assertThat(status).as(errors::toString).isNotZero();
+        assertThat(errors.toString()).contains("repeat the command with --day");
+        runAdmin(arguments + " --day " + firstDay.plusDays(1));
     }
 
     /** Does what a rename of ACME to ZETA does that is killed before it is journaled. */

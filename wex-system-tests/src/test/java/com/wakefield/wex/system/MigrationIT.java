@@ -26,6 +26,7 @@ class MigrationIT extends SystemTestBase {
         TextFiles.write(workingDirectory.resolve("D/data/replica-0-1/trading-day"), "20270108\n");
 
         assertOpensWhole("D/days/20270108", LocalDate.of(2027, 1, 11), this::interruptMigration);
+        startWex("order reports --dir D/days/20270108").expectFailure("the first release ended that day");
     }
 
     @Test

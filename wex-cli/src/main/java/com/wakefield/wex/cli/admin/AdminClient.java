@@ -6,6 +6,7 @@ import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
@@ -74,7 +75,7 @@ public final class AdminClient implements AutoCloseable {
         return configClient.publishLocalFiles(edited, matchers.contradictConfig(getConfig()), matchers::addChecks);
     }
 
-    int fenceNextDay() {
+    ClusterFile fenceNextDay() {
         return configClient.fenceNextDay();
     }
 

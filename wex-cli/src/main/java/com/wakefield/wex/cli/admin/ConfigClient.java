@@ -11,6 +11,7 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigStore;
@@ -159,11 +160,11 @@ final class ConfigClient {
 
     /**
      * Reserves a revision, so that a {@link #publishNextDay} whose files no replica has accepted runs its editor again.
-     * Returns the trading day of the latest accepted files.
+     * Returns the cluster file of the latest accepted files.
      */
-    int fenceNextDay() {
+    ClusterFile fenceNextDay() {
         try {
-            return parseDay(runBallots(ConfigBallot::findLatestFiles).files()).tradingDay();
+            return runBallots(ConfigBallot::findLatestFiles).files().parseClusterFile(path);
         } catch (OperationException e) {
             throw new OperationException(
                     "the change is in force, but too few replicas confirmed that 'wex admin next-day' keeps its audit record; repeat the command",

@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.partition.MarketOperations;
@@ -76,8 +79,20 @@ final class Primaries {
     void recordChange(String text, long configRevision, List<MarketCommand> commands) {
         MarketOperations.Command command =
                 createCommand(text, configRevision, commands).withTradingDay(MarketOperations.ANY_DAY);
-        if (executeCommand(command).stream().anyMatch(MarketOperations.Outcome::ended)) {
-            executeCommand(command.withTradingDay(client.fenceNextDay()));
+        ClusterConfig config = client.getConfig();
+        if (executeCommand(command).stream()
+                .noneMatch(outcome -> outcome.ended() || outcome.tradingDay() != config.tradingDay())) {
+            return;
+        }
+        ClusterFile latest = client.fenceNextDay();
+        executeCommand(command.withTradingDay(latest.tradingDay()));
+        // This client knows no added partition, and the new day's files can have a closing price instead of the new
+        // one.
+        boolean needsRepeat = NodeCounts.of(latest.nodes()).partitions() != config.getPartitionCount()
+                || commands.stream().anyMatch(other -> other.action() == MarketCommand.Action.SET_REFERENCE_PRICE);
+        if (latest.tradingDay() != config.tradingDay() && needsRepeat) {
+            throw new OperationException("the change is incomplete, because 'wex admin next-day' ran at the same time;"
+                    + " repeat the command with --day " + latest.tradingDay());
         }
     }
 

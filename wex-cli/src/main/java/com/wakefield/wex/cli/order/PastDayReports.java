@@ -28,9 +28,10 @@ final class PastDayReports {
             missingPartitions.add(partition);
         }
         if (!missingPartitions.isEmpty()) {
-            throw new IllegalStateException("the reports of partitions " + missingPartitions + " are missing, because "
-                    + directory.getDataRoot() + " has no journal of theirs that reaches the end of the day;"
-                    + " run the command on the hosts of their replicas");
+            throw new IllegalStateException(
+                    "the reports of partitions " + missingPartitions + " are missing, because "
+                            + directory.getDataRoot() + " has no journal of theirs that reaches the end of the day;"
+                            + " run the command on the hosts of their replicas, unless the first release ended that day, which journaled no end");
         }
     }
 

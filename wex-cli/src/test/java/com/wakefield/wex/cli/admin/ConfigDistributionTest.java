@@ -177,14 +177,19 @@ class ConfigDistributionTest {
                 AdminClient other = createClient(copyDirectory("other"))) {
             List<String> steps = new ArrayList<>();
             scheduler
-                    .publishNextDay(NEXT_DAY, interleave(() -> steps.add("fence " + other.fenceNextDay()), draft -> {
-                        steps.add("plan");
-                        beginDay(draft, NEXT_DAY);
-                    }))
+                    .publishNextDay(
+                            NEXT_DAY,
+                            interleave(
+                                    () -> steps.add(
+                                            "fence " + other.fenceNextDay().tradingDay()),
+                                    draft -> {
+                                        steps.add("plan");
+                                        beginDay(draft, NEXT_DAY);
+                                    }))
                     .requireComplete();
 
             assertThat(steps).containsExactly("fence " + original.config().tradingDay(), "plan", "plan");
-            assertThat(other.fenceNextDay()).isEqualTo(NEXT_DAY);
+            assertThat(other.fenceNextDay().tradingDay()).isEqualTo(NEXT_DAY);
         }
     }
 
