@@ -18,6 +18,16 @@ No scheduling at the gateway reaches the test's 145, although it might raise the
 gateway that reads less leaves a growing queue in the sockets, and may accept nothing that has waited there for 5 ms. Bounded reads
 ([bug 21](021-flood-makes-others-busy.md)) protect the other sessions, and the test still fails with them. Only the sender can shed the excess for free.
 
+A limit on a session's unanswered requests was tried at the sender, in the simulator. No fixed value is safe, because the right one depends on the distance:
+
+| Orders accepted per ms | No limit | 1,000 | 500 |
+|---|---|---|---|
+| 690 sent | 34 | 140 | 260 |
+| 690 sent, with 5 ms more round trip | 18 | 139 | 67 |
+| 200 sent, with 5 ms more round trip | 200 | 132 | 73 |
+
+Left to try: a limit in the library that adapts to the round trip, and cheaper refusals.
+
 **Test.** `LinkStabilityTest` passes. `SaturatedGatewayTest.shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle` is an expected
 failure.
 

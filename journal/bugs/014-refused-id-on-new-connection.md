@@ -35,10 +35,18 @@ stalled. Each ran three times, alternating with the version that was kept: 500,0
 An overloaded partition is one that cannot save in time. So the first policy makes the reply wait far past 5 ms, and the second replaces most busy replies
 with one that the released example program does not retry. Both break a promise of the brief in every overload, to protect only a client that resends a refused ID against the protocol.
 
+A third prototype waited for the mark only while the primary accepted inputs, and for at most 5 ms. On an idle simulated cluster, a refusal then took 2.0 instead of 0.24 ms.
+It was not kept. With a healthy partition, a gateway gives `BUSY` only to an order that is already 5 ms old, so any wait is past the limit. For the rate limit it would fit,
+but that leaves the case in which nothing is saved, and the expected failure still failed.
+
+What remains is more than the proven case. The proof needs a gateway whose disk and peers are unavailable too, or that does not restart. Left to try: storing the mark like a
+[held login](122-login-setting-misses-partition.md), in the gateway's file and at its peers. Unless `BUSY` waits for that, a gateway that fails at once still loses it.
+
 Two other designs were not built. A login could raise the mark past a range that the previous one had reserved, but a client with its own counter would
 then get `DUPLICATE` for new orders. A login could name the highest ID sent, but a client that knows it can already resend with `queuedUs` 65,534.
 
 **Test.** In `GatewayRefusalTest`, `shouldNotAcceptAnIdThatWasRefusedInAnOutage`, `shouldNotAcceptARateLimitedIdAfterItsGatewayHasCrashed` and
 `shouldNotUseUpTheIdOfAHeldMassCancelForALaterRefusal` pass. `shouldNotAcceptARefusedIdOnANewConnection` is an expected failure.
 
-**Cost.** A new journal input of 20 bytes, at most one per refusal.
+**Cost.** A new journal input of 20 bytes, at most one per refusal. In the simulator, a rate-limited order adds 68 bytes to the journal if it
+comes alone, and 1.6 in batches of 50. A cancel of an unknown order, which no rate limit stops, adds 72 and 13.

@@ -1,6 +1,6 @@
 # Bug 21: One flooding session gives other members BUSY
 
-Status: open.
+Status: open for FIX.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -13,18 +13,23 @@ on its one thread.
 **Attempts.** On four cores that were otherwise free, one run gave 2% `BUSY` without a flood, 3% with 700,000 cancels/s and 4% with 3.3
 million orders/s. A simulated gateway with a tenth of the usual speed refused 27%, all at the start of the flood: a quiet connection's reads had
 grown to 64 KiB, and took five iterations to shrink. A socket is now read 4 KiB at a time until its 200 µs are over, which needs no estimate, and that gateway
-refuses none. It still does when it forwards 100,000 cancels that it has held through an outage. A read quota on the links to replicas would throttle all
+refuses none. A read quota on the links to replicas would throttle all
 members' reports, and was not built. A FIX connection whose input has expired is now read 2 KiB at a time. In `FloodTest`, another
 session's accepted orders rose from 0 to 40 of 40. On three crowded cores, where 7 to 48% were refused without a flood, two runs with one gave 92% and
 45% before, and 73% and 44% after, which shows nothing.
+
+That gateway still refused orders while it forwarded cancels that it had held through an outage. A session's overdue cancels now leave in batches, 2 ms apart, whose
+answers take 1 ms to read. The size is the smaller of the last two measurements, because an acknowledgement can come in a later read than its answers. It is at least 32, which bounds
+the delay. For 3,000 held cancels on a simulated CPU of a tenth of the usual speed, another member's `BUSY` fell from 53 to 0, and at the usual speed from 6 to 0.
+The gain was not measured on real processes.
 
 Pausing such a FIX connection after each read was built, but not kept. On three crowded cores, another session's `BUSY` in three floods was 50 to 82% without
 a pause, 13 to 37% with 1 ms, and 16 to 26% with 3 ms, against 3 to 22% between floods. But 1 ms limits the connection to about 20,000 messages/s.
 A session that always sends more would never catch up after a stall, and its cancels would wait without bound.
 
-**Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu` passes.
-`shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` is an expected failure.
+**Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu`,
+`shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` and `shouldAnswerHeldCancelsInOrderAndInBoundedTime` pass.
 In a FIX shard, `FloodTest.shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu` is an expected failure: at 300 µs per message, one read of the flood takes about 5 ms.
 
-**Cost.** More system calls for a large sender. On four cores, the gateway read a flood of 2.3, 2.7 and 2.6 million orders/s, against 2.2, 3.1 and 3.0 before.
+**Cost.** Those 3,000 cancels take 143 instead of 53 ms, and 16 instead of 6 ms at the usual speed. More system calls for a large sender. On four cores, the gateway read a flood of 2.3, 2.7 and 2.6 million orders/s, against 2.2, 3.1 and 3.0 before.
 The other members' share of `BUSY` did not improve there: 6, 4 and 4% against 4, 4 and 2%, where runs without a flood had 1 to 7%.

@@ -16,10 +16,10 @@ forwards it with its age, so it cannot fence a later login. A file was chosen ov
 after 3 s, or the earlier period if that is longer, although the last login asked to keep them. A cancel that only the last login asked for waits for such a gateway.
 A gateway whose disk fails or stalls has its copy only in memory.
 
-**Proof for a cluster with one partition, or with all down.** Take two runs. In the first, the member logs in without a grace period during the outage, and then
-all gateways fail. In the second it does not log in. The replicas receive the same bytes in both, and must cancel in the second. So they cancel in the first.
-Only refusing logins in an outage avoids this, and the member could then leave no cancel for the partition's return. Where another partition was up,
-replicas could ask it directly. That is left to try: partitions have no links to each other, and its journal does not show whether a login was accepted.
+**Why that remains.** It is a trade-off against the documented 3 s. Take two runs. In the first, the member logs in without a grace period during the outage, and then
+all gateways fail. In the second it does not log in. The replicas receive the same bytes in both, and have promised to cancel in the second. So they cancel in the first,
+unless they ask a partition that was up. That is left to try: partitions have no links to each other. So is postponing the cancel until a gateway has
+connected, since nothing trades until then. It would have to precede that gateway's first order, and that gateway may lack a copy.
 
 **Test.** `HeldLoginFileTest`, and in `GracePeriodTest` `shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown`,
 `shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown` and
