@@ -23,7 +23,7 @@ ended two faults of the first fix: a cancel right behind the Logon got "unknown 
 
 A recovery from a surviving journal was not built: that journal can lack the newest ClOrdIDs, and there may be none.
 
-**Test.** `SequenceResetTest`, `RestartedShardTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
+**Test.** `SequenceResetTest`, `RestartedShardTest`, `HeldCancelTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
 ClOrdID is unknown, and now finds the order by it. `wex check` judged the order of FIX requests by their native request IDs; it now uses the
 member's own, as `FixPromisesTest` shows.
 
@@ -39,10 +39,16 @@ the same data on all nodes that are up, but need different answers.
 | Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldNotReuseAClOrdIdThatOnlyAnUnavailablePartitionKnows`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
 | Precedes an upgrade on that day | The released formats wrote the ClOrdID only to the lost journals |
-| Was an order, and no partition has revealed the loss yet | An ordinary first Logon looks the same, and must get busy (bug 303). The same holds for "unknown order" for a cancel or status request (bug 343) |
 
 A mass cancel with a Side leaves its digest only in the cancel of an order, so one that found none is in the second row (`shouldNotRepeatASideCancelThatHasFoundNoOrder`), and its repeat cancels
 later orders. That case is not impossible: each such request could also send every partition a native request without effect. That was not built, because
 it adds a new kind of pending request to every ordinary day, and false refusals to native drop copies.
 
-The same data is why later reports of an earlier order have its native order ID as ClOrdID, as fbfc45e documented, until a replace names it: a digest cannot be inverted.
+Two more cases have a fix left to try:
+
+- Until a partition has revealed the loss, a repeated order gets busy, and a cancel or status request can get "unknown order" (bugs 303, 343 and 353;
+  `shouldNotAnswerBusyToARepeatBeforeAPartitionHasRevealedTheLoss`). The operator who restarts the shard knows of the loss, and could leave a marker for it.
+- A session over its memory share cannot cancel by the ClOrdID of a replace that preceded its order's replay (bug 348;
+  `shouldCancelBehindAnEarlyReplaceOfASessionOverItsMemoryShare`). Those ClOrdIDs could go to disk, as in bug 86.
+
+The lost data is also why later reports of an earlier order have its native order ID as ClOrdID, as fbfc45e documented, until a replace names it: a digest cannot be inverted.

@@ -15,6 +15,6 @@ shows: the order is a day order, and buys or sells. The order keeps no ClOrdID; 
 The tester also repeated a mass cancel with a Side that had found no order. That had reached no partition, so its repeat is its first
 effect; bug 13 lists this limit.
 
-**Test.** `RestartedShardTest`.
+**Test.** `RestartedShardTest` and `HeldCancelTest`.
 
 **Cost.** While a partition is down after such a loss, the cancel of an unknown order waits for it.

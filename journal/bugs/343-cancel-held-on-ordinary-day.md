@@ -11,6 +11,6 @@ then canceled a later order with that ClOrdID.
 
 **Fix.** It is held only until the first partition is replayed, or while the journal is known to be incomplete. No order is forwarded in either state.
 
-**Test.** `RestartedShardTest.shouldNotHoldTheCancelOfAnUnknownOrderOnAnOrdinaryDayIfAPartitionIsDown`.
+**Test.** `HeldCancelTest.shouldNotHoldTheCancelOfAnUnknownOrderOnAnOrdinaryDayIfAPartitionIsDown`.
 
 **Cost.** None.

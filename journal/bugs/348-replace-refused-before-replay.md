@@ -9,9 +9,10 @@ order stayed open. Also, a held mass cancel with a Side overtook earlier held ca
 
 **Cause.** A refused request's ClOrdID could be given only to a known order. The two kinds of cancels were released in separate passes.
 
-**Fix.** While the order may still be replayed, the shard maps the ClOrdID to the digest of its OrigClOrdID. A session that has exceeded its memory share adds none.
-One pass releases both kinds. While a partition is down, a mass cancel without a Side is still sent after that pass, so a later held cancel can take one of its orders first.
+**Fix.** While the order may still be replayed, the shard maps the ClOrdID to the digest of its OrigClOrdID. A session that has exceeded its memory share adds none;
+bug 13 lists that case. One pass releases all kinds of cancels.
 
-**Test.** `RestartedShardTest`: `shouldCancelBehindReplacesThatWereRefusedBeforeTheReplay` and `shouldReleaseCancelsAndSideCancelsInTheirOrder`.
+**Test.** `HeldCancelTest`: `shouldCancelBehindReplacesThatWereRefusedBeforeTheReplay`, `shouldReleaseCancelsAndSideCancelsInTheirOrder` and
+`shouldReleaseAMassCancelBeforeALaterCancelWhileAnotherPartitionIsDown`.
 
 **Cost.** One table entry for each such request.

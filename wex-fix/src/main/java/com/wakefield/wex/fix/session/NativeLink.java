@@ -73,6 +73,7 @@ final class NativeLink implements ConnectionHandler {
     private final Account account;
     private final Runnable reportListener;
     private final Timer retryTimer;
+    private final Timer reconnectTimer;
     private final Timer readTimer;
     private final CancelWatchdog watchdog;
     private final GatewayFinder gatewayFinder;
@@ -93,6 +94,7 @@ final class NativeLink implements ConnectionHandler {
     private long lastCancelRequestId;
     private long connectNs;
     private int usedLoginNumber;
+    private boolean hasSentLogin;
     private boolean loggedIn;
     private boolean isLastReportReplayed;
 
@@ -102,6 +104,7 @@ final class NativeLink implements ConnectionHandler {
         this.server = server;
         this.account = account;
         this.retryTimer = server.getLoop().createTimer(this::logIn);
+        this.reconnectTimer = server.getLoop().createTimer(this::connect);
         this.readTimer = server.getLoop().createTimer(this::updateReading);
         this.watchdog = new CancelWatchdog(server.getLoop(), this::awaitsCancelAnswer);
         this.gatewayFinder = new GatewayFinder(
@@ -155,6 +158,7 @@ final class NativeLink implements ConnectionHandler {
     void connect() {
         close();
         FixDirectory directory = server.getDirectory();
+        hasSentLogin = false;
         connectNs = server.getLoop().getNowNs();
         connection = server.getLoop()
                 .connect(directory.getGateway(gatewayIndex), OPTIONS, directory.getNativeCredentials(account), this);
@@ -183,20 +187,22 @@ final class NativeLink implements ConnectionHandler {
         }
     }
 
-    /** Sends {@code partition} the mass cancels that have waited for its replay. */
-    void onPartitionReplayed(int partition) {
-        SessionState state = server.getState(account);
-        state.forEachPendingRequest((request, firstLoginNumber) -> {
-            if (state.awaitsReplay(request)) {
-                sendToPartition(request, firstLoginNumber, partition);
-            }
-        });
+    /** Sends a mass cancel that has waited for the replay of {@code partition}. */
+    void sendToPartition(RequestDecoder massCancel, int loginNumber, int partition) {
+        if (loggedIn) {
+            FixPartitionMassCancelEncoder encoder = requireNonNull(connection)
+                    .append(new FixPartitionMassCancelEncoder())
+                    .firstLoginNumber(loginNumber)
+                    .partition(partition);
+            Requests.copy(massCancel, encoder.request());
+        }
     }
 
     void close() {
         loggedIn = false;
         firstReplay.stopTimer();
         retryTimer.cancel();
+        reconnectTimer.cancel();
         gatewayFinder.stopQueries();
         lostOrders.clear();
         if (prober != null) {
@@ -225,6 +231,7 @@ final class NativeLink implements ConnectionHandler {
         int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
                 ? CancelOnDisconnect.OFF
                 : Math.max(state.getCancelOnDisconnectMs(), MIN_NATIVE_GRACE_PERIOD_MS);
+        hasSentLogin = true;
         opened.append(new LoginEncoder())
                 .tradingDay(server.getDirectory().getTradingDay())
                 .loginNumber(state.getLoginNumber())
@@ -276,18 +283,10 @@ final class NativeLink implements ConnectionHandler {
                     LinkErrors.describeError(reason, message));
         }
         gatewayIndex++;
-        retryTimer.schedule(retryDelayNs);
+        // After a loss of the journal, skipped numbers could pass the partitions' login, whose rejection reveals it.
+        boolean keepsLoginNumber = !hasSentLogin && account.protocol().isTrading() && !hasReplayedDay();
+        (keepsLoginNumber ? reconnectTimer : retryTimer).schedule(retryDelayNs);
         retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
-    }
-
-    private void sendToPartition(RequestDecoder massCancel, int loginNumber, int partition) {
-        if (loggedIn) {
-            FixPartitionMassCancelEncoder encoder = requireNonNull(connection)
-                    .append(new FixPartitionMassCancelEncoder())
-                    .firstLoginNumber(loginNumber)
-                    .partition(partition);
-            Requests.copy(massCancel, encoder.request());
-        }
     }
 
     /** An order's wait is counted here until the start of its batch, and by the order gateway from then on. */

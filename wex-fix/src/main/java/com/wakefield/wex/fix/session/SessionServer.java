@@ -202,10 +202,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
-    public void onPartitionReplayed(SessionState session, int partition) {
+    public void onPartitionMassCancel(
+            SessionState session, RequestDecoder request, int firstLoginNumber, int partition) {
         ActiveSession active = sessions.get(session.getSession());
         if (active != null) {
-            active.getLink().onPartitionReplayed(partition);
+            active.getLink().sendToPartition(request, firstLoginNumber, partition);
         }
     }
 

@@ -62,8 +62,9 @@ public final class FixState implements StateMachine {
         /** {@code request} has become pending. {@code firstLoginNumber} is 0 unless it is a mass cancel. */
         default void onRequest(SessionState session, RequestDecoder request, int firstLoginNumber) {}
 
-        /** {@code partition} has become one of {@link SessionState#getReplayedPartitions}. */
-        default void onPartitionReplayed(SessionState session, int partition) {}
+        /** {@code request} has waited for the replay of {@code partition}, which has ended. */
+        default void onPartitionMassCancel(
+                SessionState session, RequestDecoder request, int firstLoginNumber, int partition) {}
 
         /** {@code session} has deferred an input until a {@link RefusedClOrdIdSearch}. */
         default void onDeferredInput(SessionState session) {}

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.util.function.IntPredicate;
 
 /**
@@ -24,9 +25,6 @@ final class HeldCancelProcessor {
         session.replayedPartitions.set(partition);
         answerDuplicates(session);
         releaseCancels(session, replayed -> isFirstReplay && replayed == partition);
-        if (isFirstReplay) {
-            state.getListener().onPartitionReplayed(session, partition);
-        }
         requests.getSideCancels().continueRequests(session);
     }
 
@@ -58,12 +56,24 @@ final class HeldCancelProcessor {
             } else if (SideCancelProcessor.isSideCancel(pending)
                     && !state.getFormat().isBefore(FixFormat.V4)) {
                 requests.getSideCancels().coverReplayedOrders(session, pending, newPartitions);
-            } else if (session.hasReplayedDay && SessionState.isMassCancelWithDigest(pending.request())) {
-                // The partitions that have it already treat it as after a new login.
-                state.getListener()
-                        .onRequest(session, pending.request(), session.pendingRequests.getFirstLoginNumber());
+            } else if (SessionState.isMassCancelWithDigest(pending.request())) {
+                releaseMassCancel(session, pending.request(), newPartitions);
             }
         });
+    }
+
+    private void releaseMassCancel(SessionState session, RequestDecoder request, IntPredicate newPartitions) {
+        FixState.Listener listener = state.getListener();
+        int firstLoginNumber = session.pendingRequests.getFirstLoginNumber();
+        if (session.hasReplayedDay) {
+            // The partitions that have it already treat it as after a new login.
+            listener.onRequest(session, request, firstLoginNumber);
+        } else {
+            session.getReplayedPartitions()
+                    .filter(newPartitions)
+                    .forEach(
+                            partition -> listener.onPartitionMassCancel(session, request, firstLoginNumber, partition));
+        }
     }
 
     private boolean isRecovered(SessionState session, FixRequestInputDecoder pending) {
