@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The cancel waits for the end of the replay.
 
-**Test.** `RestartedShardTest.shouldHoldTheCancelOfAnUnknownOrderUntilTheReplayEnds`.
+**Test.** `HeldCancelTest.shouldHoldTheCancelOfAnUnknownOrderUntilTheReplayEnds`.
 
 **Cost.** None.

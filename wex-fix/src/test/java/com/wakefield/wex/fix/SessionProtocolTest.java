@@ -170,6 +170,8 @@ class SessionProtocolTest {
         member.sendLogon("");
         member.expectMessage("35=A");
         member.expectMessage("35=2|7=2|16=0");
+        // An order with the OrigSendingTime of the Logon's millisecond would precede it, and get busy.
+        exchange.runForMs(1);
         member.resend(2, TestInitiator.formatOrder("11=A"));
         member.resend(3, "35=4|123=Y|36=4");
         member.resend(4, TestInitiator.formatOrder("11=B"));
