@@ -24,6 +24,5 @@ would have lost the events all the same.
 **Cost.** A gateway, FIX gateway or publisher that neither answers nor refuses connections adds at least 5 s to `next-day`. A publisher that missed
 the end holds a second matcher, and reads the missed journal from each replica's admin port, while the new day trades. That load was not measured.
 
-**Limit.** A publisher completes only the last day on which it ran, and only while it and two replicas have that day's directory. A partition that
-`--partitions` removes has no nodes on the next day, so `next-day` only warns if its publishers are down, as for any
-[reader that is not connected](314-itch-reader-of-a-removed-partition.md).
+**Limit.** The completion needs two replicas with that day's directory. It does not cover a publisher
+[without that directory, or an earlier day than its last](355-publisher-without-the-ended-day.md), or a [removed partition](357-removed-partition-without-publishers.md).

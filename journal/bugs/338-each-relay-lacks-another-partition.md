@@ -9,7 +9,7 @@ partitions, or a second-tier relay, lacks one of them until a cut ends. Those bo
 
 **Cause.** A subscriber and a relay below the first tier have one upstream connection for all partitions.
 
-**Attempts.** None. A connection per partition would change the library, the connection quotas and the links between tiers. It takes a fault at every
+**Attempts.** None. A connection per partition is left to try. It would change the library, the connection quotas and the links between tiers. It takes a fault at every
 first-tier relay, and a subscriber can open one client per partition, each of which then moves by itself.
 
 **Test.** `PartialOutageTest.shouldKeepBothPartitionsCurrentIfEachRelayLacksAnother`, an expected failure.

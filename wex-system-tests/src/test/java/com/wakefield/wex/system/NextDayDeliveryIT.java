@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -28,6 +29,7 @@ import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -230,6 +232,16 @@ class NextDayDeliveryIT extends SystemTestBase {
 
     @Test
     void shouldEndTheItchSessionOfAPublisherThatWasDown() throws IOException {
+        assertSessionEndsAfterFailure(publisher -> killNodes(List.of(publisher)));
+    }
+
+    @Test
+    @ExpectedFailure(bug = 355, message = "End of Session from the restarted publisher")
+    void shouldEndTheItchSessionOfAPublisherThatLostItsDisk() throws IOException {
+        assertSessionEndsAfterFailure(this::destroyNode);
+    }
+
+    private void assertSessionEndsAfterFailure(Consumer<JsonNode> publisherFailure) throws IOException {
         createCluster("--publishers 1 --sessions 2");
         ClusterConfig config = loadClusterConfig();
         Endpoint endpoint = config.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
@@ -239,7 +251,8 @@ class NextDayDeliveryIT extends SystemTestBase {
         try (ItchReader reader = new ItchReader(account.credentials());
                 ItchReader newDayReader = new ItchReader(account.credentials())) {
             readSystemEvents(reader, endpoint, "OSQM");
-            killNodes(waitForNodes(1, hasField("kind", "publisher")));
+            publisherFailure.accept(
+                    waitForNodes(1, hasField("kind", "publisher")).get(0));
             startNextDay("").expectSuccess();
             runWex("cluster start --dir D");
             readSystemEvents(newDayReader, endpoint, "OS");
@@ -279,6 +292,33 @@ class NextDayDeliveryIT extends SystemTestBase {
             assertThat(reader.getEventCodes()).isEqualTo("OSQMEC");
             assertThat(reader.getMatchNumbers()).hasSize(fillCount / 2);
             assertThat(reader.getLevelQuantities()).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 357, message = "End of Session of the removed partition")
+    void shouldNotRemoveAPartitionWithoutEndingItsItchSession() throws IOException {
+        createCluster("--partitions 2 --publishers 1 --sessions 2");
+        ClusterConfig config = loadClusterConfig();
+        List<Endpoint> endpoints = config.getNodes(NodeKind.PUBLISHER).stream()
+                .map(node -> node.getEndpoint(Service.ITCH))
+                .toList();
+        runWex("admin close --dir D");
+
+        try (ItchReader reader =
+                new ItchReader(config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
+            readSystemEvents(reader, endpoints.get(1), "OSQM");
+            killNodes(waitForNodes(1, hasField("name", "publisher-1-0")));
+            boolean wasRefused = startNextDay("--partitions 1").waitForExit() != 0;
+            runWex("cluster start --dir D");
+
+            WexProcess.waitUntil("End of Session or a rejected login", () -> {
+                reader.receiveMessages(endpoints.get(wasRefused ? 1 : 0));
+                return reader.hasSessionEnded() || reader.wasLoginRejected();
+            });
+            assertThat(reader.hasSessionEnded())
+                    .as("End of Session of the removed partition")
+                    .isTrue();
         }
     }
 
