@@ -66,7 +66,7 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
 
     /** A price in the file that the matcher has not journaled is an edit, and so newer than the last trade. */
     static int getClosingPrice(Listing listing, @Nullable SymbolStatus status) {
-        return status != null && status.referencePrice() == listing.referencePrice()
+        return status != null && !status.delisted() && status.referencePrice() == listing.referencePrice()
                 ? status.lastOrReferencePrice()
                 : listing.referencePrice();
     }

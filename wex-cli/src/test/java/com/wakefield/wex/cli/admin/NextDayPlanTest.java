@@ -1,0 +1,20 @@
+package com.wakefield.wex.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.Symbols;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NextDayPlanTest {
+    @ParameterizedTest
+    @CsvSource({"false, 120000", "true, 100000"})
+    void shouldUseTheLastTradeOnlyOfABookThatIsListed(boolean isDelisted, int expectedPrice) {
+        SymbolStatus status = new SymbolStatus(Symbols.encode("ACME"), false, isDelisted, 3, 1, 10_0000, 12_0000, 0);
+
+        assertThat(NextDayPlan.getClosingPrice(new Listing("ACME", 10_0000, 1, 0), status))
+                .isEqualTo(expectedPrice);
+    }
+}
