@@ -8,9 +8,9 @@ Status: open. The reported case is fixed.
 
 **Cause.** No partition could reject the stale number. The one that returned ignored the login, and had no connection to tell.
 
-**Partial fix.** While no primary responds, a gateway rejects a number that it knows to be used. The client then logs in with a higher one.
+**Partial fix.** While no primary responds, a gateway rejects a number that a partition has reported as used. The client then logs in with a higher one.
 
-**What remains.** A gateway knows only the sessions that it has served since its start. The partition could apply a closed stale login all the same, but that
+**What remains.** A gateway knows only the numbers that it has seen confirmed since its start. The partition could apply a closed stale login all the same, but that
 would fence a host that is connected with a higher number, or change its setting, so it was not built. Gateways could exchange their numbers, which is left to try.
 
 **Test.** In `GracePeriodTest`, `shouldApplyTheSettingOfARestartedClientWhileAllPartitionsAreDown` passes.

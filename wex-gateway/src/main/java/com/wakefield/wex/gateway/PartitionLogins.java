@@ -53,7 +53,7 @@ final class PartitionLogins {
         file.listEntries(partition.getIndex()).forEach(this::restoreInput);
     }
 
-    /** Returns the highest login number of {@code session} that the partition has reported or will get from here. */
+    /** Returns the highest login number of {@code session} that the partition has reported, or 0. */
     int getHighestLoginNumber(int session) {
         return highestLoginNumbersBySession.getOrDefault(session, 0);
     }
@@ -90,7 +90,6 @@ final class PartitionLogins {
 
     /** Only a trading login has a grace period, and so needs copies at other gateways. */
     void onAccepted(LoginId login, boolean isTrading) {
-        recordLoginNumber(login.session(), login.number());
         removePredecessors(login, loop.getNowNs());
         UnsavedInput input = unsavedInputs.get(login);
         if (input != null && isTrading) {

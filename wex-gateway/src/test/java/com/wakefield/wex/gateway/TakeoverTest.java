@@ -5,7 +5,12 @@ import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.RawConnection;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -108,6 +113,35 @@ class TakeoverTest {
         exchange.runForMs(5_000);
 
         assertThat(dropCopy.getSession().isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void shouldNotEndTheOwnerForTheUnconfirmedNumberOfAReplacedHost() {
+        new PlainMember(exchange, 1).getConnection().close();
+        TestMember standby = exchange.logIn(1, 0);
+        exchange.waitUntil(standby.getSession()::isCaughtUp);
+        List.of(0, 1).forEach(exchange::pausePartition);
+        RawConnection oldHost = exchange.authenticate(1);
+        for (int partition : List.of(0, 1)) {
+            oldHost.send(Frames.encode(
+                    new ResumeStreamEncoder(),
+                    resume -> resume.session(1).partition(partition).openingLoginNumber(1)));
+        }
+        oldHost.send(Frames.encode(
+                new LoginEncoder(),
+                login -> login.tradingDay(TestExchange.TRADING_DAY)
+                        .loginNumber(3)
+                        .clientId(7)));
+        exchange.waitUntil(() -> !oldHost.getMessages(LoginAcceptedDecoder::new).isEmpty());
+
+        standby.getProcess().resetConnections(1);
+        exchange.runForMs(500);
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.runForMs(5_000);
+
+        assertThat(standby.getTerminationCause()).isEmpty();
+        assertThat(standby.getSession().isCaughtUp()).isTrue();
+        assertThat(oldHost.getCloseText()).contains("SUPERSEDED");
     }
 
     private void reconnectTwice(TestMember member) {
