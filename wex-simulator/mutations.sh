@@ -382,7 +382,7 @@ define_mutation publish-unsaved-entries JournalStream \
 define_mutation publish-mid-sweep ItchFeed \
   'private boolean current;' \
   'private boolean current; public java.util.function.IntConsumer onExecution = index -> {};' \
-  'encoder.writeExecution(' 'onExecution.accept(listingIndex); encoder.writeExecution(' \
+  'super.onOrderExecuted(' 'onExecution.accept(listingIndex); super.onOrderExecuted(' \
   --in PublisherNode \
   'drain = new ClientDrain(loop);' \
   'drain = new ClientDrain(loop);

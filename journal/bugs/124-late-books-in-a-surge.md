@@ -74,3 +74,17 @@ Each cell has fbfc45e first, then c91eaeda:
   Staleness includes such pauses, and a delay that long in the cluster also raised the stalling group's catch-up far above 1,110 ms. That thread has the
   most subscribers, and blocks when its history is 16 MiB ahead of the disk. A run's total of pauses under `Not checked:` would show a pause.
 - **The 25 late books are not diagnosed.** They fit a delay of about a second in a relay or publisher while those subscribers resumed.
+
+## Late books of healthy subscribers at the start of a surge
+
+`benchmarks/surge` at 1.5 million messages/s, without faults, on a dedicated 32-core virtual machine:
+
+| Commit | Runs | `FEED_STALE_MARK` | Other figures |
+|---|---|---|---|
+| b2cd0c48 | Three of 20 s | One clean; one with 8 violations and 33 s of steal time; one with 53 undecided cases | Staleness p99 172 and 139 ms, and catch-up 750 and 683 ms, in the last two. The subscribers' threads paused for 2.0 to 2.7 s per run in total |
+| 69151045 | Three of 12 s | Two inconclusive | Staleness p99 1,031, 201 and 413 ms, against 191, 122 and 155 ms for fbfc45e |
+
+The printed cases were of healthy subscribers early in the ramp, 201 and 335 ms past the limit of two seconds. So those books were read over 2.2 s after their
+event, without a stale mark. In an undecided case, pauses of the reading thread cover the excess, but need not cover the first two seconds.
+**This is not diagnosed.** A backlog of that thread in the generator and a delay in the relays both fit. Release fbfc45e has no such check, so it is also not known
+whether its lower staleness means a regression. No test reproduces it.
