@@ -9,9 +9,10 @@ the operator moves the hidden files onto the volume. Nothing is deleted.
 
 **Cause.** A host marks the root at its first use, and cannot tell that it is a bare mount point.
 
-**Attempts.** None was built, since no rule is right in both of these runs. In one, `archive_root` is a plain directory, which the released manual allows. In the other, a volume is mounted there tomorrow. Until
+**Attempts.** None was built. At the first use, two runs look the same. In one, `archive_root` is a plain directory, which the released manual allows. In the other, a volume is mounted there tomorrow. Until
 then every file and the mount table are the same. Archiving is wrong in the second run. Waiting for a marker from the operator, or keeping the local copies, fills the data disk in the first. `/etc/fstab` would show
-only some future mounts.
+only some future mounts. Two partial fixes are left to try: keeping a hard link in the data directory if the root is on the same file system, and copying the hidden segments through a descriptor
+that a running replica holds.
 
 **Test.** `ArchiveLinkTest.shouldStartAfterTheVolumeIsMountedOverARootThatWasBareAtItsFirstUse`, an expected failure.
 

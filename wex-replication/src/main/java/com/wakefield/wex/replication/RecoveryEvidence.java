@@ -28,6 +28,17 @@ public record RecoveryEvidence(
 
     /** Returns the end of the intact entries of {@code journal} that are known to be saved. */
     public long findSavedPosition(JournalSummary journal) {
+        return findSavedPosition(journal, false);
+    }
+
+    /**
+     * Like {@link #findSavedPosition(JournalSummary)}, but includes what a set saved after it had lost seen entries.
+     */
+    public long findSavedPositionAfterFork(JournalSummary journal) {
+        return findSavedPosition(journal, true);
+    }
+
+    private long findSavedPosition(JournalSummary journal, boolean includesFork) {
         JournalIndex index = journal.intactEntries();
         long intactPosition = journal.getIntactPosition();
         List<Long> positions = new ArrayList<>(journal.savedPositions());
@@ -53,7 +64,7 @@ public record RecoveryEvidence(
                 forkPosition = Math.min(forkPosition, commonPosition);
             }
         }
-        long limitPosition = forkPosition;
+        long limitPosition = includesFork ? intactPosition : forkPosition;
         long validPosition = findValidPosition(journal);
         return positions.stream()
                 .mapToLong(position -> Math.min(position, validPosition))

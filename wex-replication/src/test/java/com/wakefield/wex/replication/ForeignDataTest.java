@@ -10,6 +10,7 @@ import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
@@ -188,6 +189,24 @@ class ForeignDataTest {
         intactReplicas.forEach(replica -> replica.getDisk().delete(SavedEndRecord.FILE_NAME));
 
         assertIntactReplicasStop("lacks the saved entries of epoch 2");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 356, message = "replicas that serve the copy's journal")
+    void shouldNotElectACopyWhoseEpochFileIsOfAnEarlierRelease() {
+        installOnLastReplica(replicaSet.runOnCopy(replicaSet.createImages(), () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+        }));
+        try (ValueFile epochFile = new ValueFile(lastReplica.getDisk(), ReplicaState.FILE_NAME)) {
+            epochFile.write(2, 1, 1, 1);
+        }
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).as("replicas that serve the copy's journal").noneMatch(TestReplica::isServing);
     }
 
     @Test

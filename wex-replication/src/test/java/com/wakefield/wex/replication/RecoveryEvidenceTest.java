@@ -74,6 +74,26 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void shouldOfferWhatARestoredSetHasSavedButNoUnsavedEntry() {
+        JournalSummary unsavedTail = readJournal(oldPrimary);
+        backups.forEach(
+                backup -> backup.getDisk().restoreImage(oldPrimary.getDisk().createImage()));
+        replicaSet.getSimulation().getNetwork().heal();
+        replicaSet.restartAll();
+        replicaSet.saveInputs(10);
+        replicaSet.finishBackgroundWork();
+        JournalSummary fork = readJournal(oldPrimary);
+
+        RecoveryEvidence evidence = new RecoveryEvidence(List.of(fork), List.of(seenEntry), LastRecovery.NONE);
+
+        assertThat(evidence.findSavedPosition(fork)).isEqualTo(savedPosition);
+        assertThat(evidence.findSavedPositionAfterFork(fork)).isEqualTo(fork.getIntactPosition());
+        assertThat(new RecoveryEvidence(List.of(unsavedTail), List.of(seenEntry), LastRecovery.NONE)
+                        .findSavedPositionAfterFork(unsavedTail))
+                .isEqualTo(savedPosition);
+    }
+
+    @Test
     void shouldKeepTheEntriesAfterTheRecordThatAConsumerOrASecondJournalConfirms() {
         assertThat(findSavedPosition(backups.subList(0, 1)))
                 .isLessThan(seenEntry.end().position());

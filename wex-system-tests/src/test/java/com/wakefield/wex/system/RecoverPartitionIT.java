@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -28,8 +29,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +102,40 @@ class RecoverPartitionIT extends SystemTestBase {
         assertThat(exchangeOrderIds).hasSize(3).doesNotHaveDuplicates();
         assertThat(matchIds).hasSize(2).doesNotHaveDuplicates();
         assertPartitionIsInService(confirmation);
+    }
+
+    @Test
+    void shouldKeepOnRequestWhatARestoredPartitionSavedBeforeALatePublisherHaltedIt() throws IOException {
+        createCluster("--publishers 1 --sessions 4 --set snapshot_interval_bytes=12000");
+        TradingSession member = logIn();
+        buy(member, "9.00");
+        long backupPosition = Collections.max(readJournalEnds());
+        while (!Files.exists(workingDirectory.resolve("D/data/publisher-0-0/checkpoint"))) {
+            buy(member, "9.00");
+        }
+        loop.close();
+        killNodes(findNodes(hasField("kind", "replica").negate()));
+        truncateAllJournals(backupPosition);
+        for (int index = 0; index < 3; index++) {
+            FileSystemDisk disk = new FileSystemDisk(workingDirectory.resolve("D/data/replica-0-" + index));
+            disk.listFiles().stream()
+                    .filter(name -> name.startsWith("snapshot-"))
+                    .forEach(disk::delete);
+        }
+        Stream.of("replica-0-0", "replica-0-1", "replica-0-2", "gateway-0")
+                .forEach(name -> startWex("node --dir D --name " + name));
+        waitForNodes(4, hasField("ready", true));
+        enterFirstOrder("order enter --dir D --session 2 buy 7 ACME 8.00");
+
+        startWex("node --dir D --name publisher-0-0");
+        waitForNodes(3, hasField("kind", "replica").and(hasField("role", "down")));
+        String report = runWex(RECOVER);
+        Matcher offer = Pattern.compile("(?s)went on to save the entries up to position (\\d+) .* --confirm (\\S+:)")
+                .matcher(report);
+        assertThat(offer.find()).as(report).isTrue();
+        runWex(RECOVER + " --confirm " + offer.group(2) + offer.group(1));
+
+        assertThat(runWex("journal dump --dir D --name replica-0-2")).contains("enter session=2");
     }
 
     private void assertPartitionIsInService(String confirmation) {

@@ -83,17 +83,27 @@ record RecoveryReport(
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
         JournalSummary source = findSource().getValue();
         printLosses(output, findSource().getKey().name(), source);
-        if (findMaxPosition(source) > getEvidence().findSavedPosition(source)) {
+        if (findMaxPosition(source) == getEvidence().findSavedPosition(source)) {
+            return;
+        }
+        if (getEvidence().showsLaterEpoch(source)) {
+            output.println(
+                    "The set went on to save the entries up to position " + findMaxPosition(source)
+                            + " after it had lost others. Confirm that position instead to keep them. The notices then do not name the lost reports, whose numbers were used again.");
+        } else {
             output.println("The entries up to position " + findMaxPosition(source)
                     + " may be saved too. Confirm that position instead only if the gateways' logs show no primary after epoch "
                     + source.highestEpoch() + ".");
         }
     }
 
-    /** Only an operator can know that the lost replicas elected no primary before they failed. */
+    /**
+     * Only an operator can know that the lost replicas elected no primary before they failed, or choose to keep what a
+     * set saved after a loss.
+     */
     private long findMaxPosition(JournalSummary journal) {
         return getEvidence().showsLaterEpoch(journal)
-                ? getEvidence().findSavedPosition(journal)
+                ? getEvidence().findSavedPositionAfterFork(journal)
                 : getEvidence().findValidPosition(journal);
     }
 
