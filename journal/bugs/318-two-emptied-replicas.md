@@ -13,8 +13,9 @@ shortened journal, and two prevent the cold election. A peer that has lost `D/st
 The source of an operator's recovery is exempt until the set has resumed from it.
 
 The simulator (seed 501982) then found that the mark was also stored for a journal that a read error hid, so one later lost disk stopped the set. Only a new directory gets it now.
+Seeds 600108 and 600307 found the same result after a crash between the recovery and the removal of the mark. A replica now counts as recovered only once that is stored.
 
-**Test.** `ArchiveFaultTest.shouldNotTakeAJournalThatWasUnreadableAtAnEarlierStartAsEmptied`, and four cases of `RecoveryTest`, from `shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain` on.
+**Test.** `ArchiveFaultTest.shouldNotTakeAJournalThatWasUnreadableAtAnEarlierStartAsEmptied`, `RecoveryTest.shouldSurviveAnotherLostDiskAsSoonAsAnEmptiedReplicaHasRecovered`, and four cases of that class, from `shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain` on.
 
 **Cost.** One byte in each heartbeat. After two lost disks a set waits for the operator, even if the third journal is complete; copying that journal to a peer keeps the open orders.
 Two more syncs of `epoch` a day. An old disk looks like a lagging one, so beside a second old or empty disk only another node can reveal the loss ([bug 344](344-backup-hides-two-lost-disks.md)).

@@ -220,7 +220,7 @@ final class BackupRole {
 
     /** Voting and counting as a copy need only the journal. The state machine can take many seconds longer. */
     private void checkRecovery(long storedPosition) {
-        if (storedPosition >= recoveryPosition) {
+        if (storedPosition >= recoveryPosition && state.tryClearLostJournal()) {
             LOG.info("recovered in epoch {} at position {}", state.getEpoch(), storedPosition);
             state.setRole(ReplicaRole.BACKUP);
         }

@@ -213,6 +213,8 @@ final class Election {
         }
         cancel();
         if (round.phase == VotePhase.PRE_VOTE) {
+            // The best journal of a cold election lacks no saved entry. The votes count only once that is stored.
+            state.tryClearLostJournal();
             state.adoptEpoch(state.getEpoch() + 1);
             startBallot(new Ballot(VotePhase.VOTE, round.nonce, round.cold), lastVoter);
         } else if (round.phase == VotePhase.VOTE && round.cold) {

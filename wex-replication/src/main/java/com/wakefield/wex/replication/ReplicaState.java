@@ -33,6 +33,7 @@ final class ReplicaState implements AutoCloseable {
     private int pendingStoreCount;
     private long savedPosition;
     private boolean journalLost;
+    private boolean clearingJournalLost;
 
     // A disk may be empty, old or short of its tail, and a replica cannot tell. So every start is a recovery.
     private ReplicaRole role = ReplicaRole.RECOVERING;
@@ -86,6 +87,20 @@ final class ReplicaState implements AutoCloseable {
      */
     boolean hasLostJournal() {
         return journalLost;
+    }
+
+    /**
+     * Call this once the journal has every entry that it may have lost. Returns whether the file says so too. Until
+     * then the replica must not count as recovered: after a crash, one more lost disk would count as the second.
+     */
+    boolean tryClearLostJournal() {
+        if (journalLost) {
+            journalLost = false;
+            clearingJournalLost = true;
+            store();
+            runWhenStored(() -> clearingJournalLost = false);
+        }
+        return !clearingJournalLost;
     }
 
     /** Returns whether the files were written in another directory, and this replica has not recovered since. */

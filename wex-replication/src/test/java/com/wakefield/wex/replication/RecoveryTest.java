@@ -178,6 +178,23 @@ class RecoveryTest {
     }
 
     @Test
+    void shouldSurviveAnotherLostDiskAsSoonAsAnEmptiedReplicaHasRecovered() {
+        TestReplica primary = replicaSet.waitForPrimary();
+        replicaSet.saveInputs(5);
+        backup.crash();
+        backup.getDisk().wipe();
+        backup.start();
+        replicaSet.waitUntil(
+                () -> backup.getReplica() != null && backup.getReplica().getRole() == ReplicaRole.BACKUP);
+        replicas.forEach(TestReplica::crash);
+        primary.getDisk().wipe();
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldWaitForAllThreeReplicasInAColdElection() {
         List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
         holders.forEach(TestReplica::start);
