@@ -106,7 +106,9 @@ class RecoverPartitionIT extends SystemTestBase {
 
     @Test
     void shouldKeepOnRequestWhatARestoredPartitionSavedBeforeALatePublisherHaltedIt() throws IOException {
-        createCluster("--publishers 1 --sessions 4 --set snapshot_interval_bytes=12000");
+        // The listing of more symbols would cause a checkpoint before the backup.
+        Files.writeString(workingDirectory.resolve("symbols.csv"), "symbol,reference_price\nACME,10.00\n");
+        createCluster("--symbols symbols.csv --publishers 1 --sessions 4 --set snapshot_interval_bytes=12000");
         TradingSession member = logIn();
         buy(member, "9.00");
         long backupPosition = Collections.max(readJournalEnds());
