@@ -13,10 +13,20 @@ its runs in order. The p99 is infinite if over 1% of the requests were busy.
 | 1d0b409 | infinite, infinite, 11.8 | 33, 3.70, 0.65 | 234, 243, 222 | 155, 42, 13 |
 | fbfc45e | infinite, 5.8, 9.4 | 5.17, 0.01, 0.07 | 74, 11, 22 | 78, 2, 7 |
 | 1391a32 | infinite, 7.2, 7.7 | 4.98, 0.15, 0.22 | 121, 163, 92 | 50, 4, 3 |
+| fbfc45e | infinite, infinite, 7.8 | 3.62, 6.36, 0.15 | 24, 15, 70 | 43, 42, 5 |
+| b2cd0c4 | 7.8, infinite, not recorded | 0.21, 1.93, 0.38 | 35, 124, 25 | 2, 33, 3 |
+| fbfc45e, 12 s | infinite, 7.5, 7.8 | 1.92, 0.06, 0.09 | 108, 24, 23 | 47, 4, 8 |
+| 6915104, 12 s | infinite, 7.0, not recorded | 1.67, 0.47, 0.77 | 55, 63, 64 | 12, 3, 4 |
 
-The p99 shows no clear cost. On a quiet host, the last two commits have more busy replies, and in every run a longer time in which a partition
-acknowledged nothing. No cancel waited that long, and most of those replies of 1391a32 came in the first three seconds. The cause is not diagnosed;
-three shorter runs on 14 to 18 shared cores had gaps of 15 to 75 ms. The first run of 1d0b409 had late books (bug 124), and the others checked clean.
+The p99 shows no clear cost. On a quiet host, the commits from 1d0b409 on have more busy replies, mostly in the first three seconds. The cause is
+not diagnosed. These are known:
+
+- In runs of 12 s, c5a466a had gaps over 100 ms only together with a pause of the generator, and also with the generator of fbfc45e. That release has such gaps too, less often.
+- The gateways and replicas of c5a466a discard no more compiled code during the load than those of fbfc45e.
+- Bug 336, which caused needless busy replies, is fixed from b2cd0c4 on.
+
+The first run of 1d0b409 had late books, and the second of b2cd0c4 eight old books without a stale mark. The third of b2cd0c4 and two of 6915104 were
+inconclusive for that promise, which fbfc45e does not check (all bug 124). The others checked clean.
 
 That surge has no FIX load. Not measured are the extra journal entries of FIX drop copies, the merging of a drop copy's streams, and the longer
 first start after the upgrade.
@@ -37,5 +47,9 @@ first start after the upgrade.
 | Books are marked stale while a save takes over about 450 ms | Bug 266 |
 | A stalled reader delays `next-day` by up to twice 300 s | Bugs 290 and 295 |
 | `replace` waits for a peer that is down | Bug 293 |
+| After two lost disks, a set waits for the operator | Bug 318 |
+| After a FIX shard loses its journals, cancels wait for the replay of their partition | Bug 13 |
+| A login during an outage waits up to 500 ms for its gateway's disk | Bug 122 |
+| A backlog of cancels takes about three times as long, in simulation | Bug 21 |
 
 [Each bug's entry](bugs/README.md) has its smaller costs.

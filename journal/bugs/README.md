@@ -5,7 +5,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | Bug | Status | Subject |
 |---|---|---|
 | [1](001-snapshot-identity-ignored.md) | fixed | A directory with only a snapshot is taken for first-release data |
-| [2](002-quickfix-frozen-endpoint.md) | open for a frozen container; fixed for a frozen process or event loop | QuickFIX/J never gets past a frozen first endpoint |
+| [2](002-quickfix-frozen-endpoint.md) | open for a frozen container; fixed for a frozen process, process group or event loop | QuickFIX/J never gets past a frozen first endpoint |
 | [3](003-gateways-cut-off-together.md) | open | Gateways that are cut off together keep their members |
 | [4](004-restart-with-one-replica-down.md) | fixed for a clean stop; open after a crash | With one replica down, a restart of another stops the partition |
 | [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
@@ -24,8 +24,8 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [18](018-reconnections-under-loss.md) | open | Packet loss makes subscribers reconnect, which adds to the loss |
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
-| [21](021-flood-makes-others-busy.md) | open | One flooding session gives other members BUSY |
-| [22](022-lenient-checks.md) | open | Checks are weaker than the promises |
+| [21](021-flood-makes-others-busy.md) | open for FIX | One flooding session gives other members BUSY |
+| [22](022-lenient-checks.md) | fixed | Checks are weaker than the promises |
 | [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
 | [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |
 | [25](025-refused-edit-is-published.md) | fixed | A restart publishes a refused edit |
@@ -62,7 +62,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [56](056-mass-cancel-from-stale-login.md) | fixed | A restarted program's mass cancel covers nothing |
 | [57](057-accepted-login-does-not-fence.md) | fixed | A cut-off gateway accepts a login that fences nothing |
 | [58](058-order-command-enters-twice.md) | fixed | One wex order enter buys several times |
-| [59](059-order-command-false-refusal.md) | fixed | Wex order reports a refusal of a request that took effect |
+| [59](059-order-command-false-refusal.md) | fixed | wex order reports a refusal of a request that took effect |
 | [60](060-partial-cancel-undoes-replace.md) | fixed | A resent partial cancel undoes a later replace |
 | [61](061-partial-cancel-refused.md) | fixed | A partial cancel that was never sent gets DUPLICATE |
 | [62](062-busy-after-fill.md) | open | A gateway's BUSY for an order that a later login has filled |
@@ -89,7 +89,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [83](083-fix-reset-after-upgrade.md) | fixed | A reset after the upgrade from the first release loses fills |
 | [84](084-fix-flags-after-upgrade.md) | fixed | After the upgrade, a replace cannot repeat its order's flags |
 | [85](085-fix-mass-cancel-count.md) | fixed | A mass cancel reports too few orders after a gateway failure |
-| [86](086-fix-cancel-behind-refused-replace.md) | open | A cancel that names a refused replace finds no order |
+| [86](086-fix-cancel-behind-refused-replace.md) | fixed | A cancel that names a refused replace finds no order |
 | [87](087-fix-poss-resend-previous-day.md) | fixed | The previous day's orders take effect again with PossResend |
 | [88](088-fix-retry-of-old-order.md) | fixed | The retry of an old filled order is answered as rejected |
 | [89](089-fix-resend-request-behind-logon.md) | fixed | A ResendRequest directly behind a Logon is never answered |
@@ -201,7 +201,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [269](269-mass-cancel-retry-by-new-client.md) | fixed | A mass cancel that a restarted client retries cancels later orders |
 | [270](270-drop-copy-clock-step.md) | fixed | A drop copy's replay is out of order after a backward clock step |
 | [271](271-read-error-blocks-cold-election.md) | fixed | A repaired read error, or one bad sector, prevents a cold election |
-| [272](272-rollback-seen-by-fix-shard.md) | fixed for a FIX shard; open for a publisher's checkpoint | A rolled-back partition trades on, although a FIX shard has its lost reports |
+| [272](272-rollback-seen-by-fix-shard.md) | fixed | A rolled-back partition trades on, although a FIX shard or a checkpoint has its lost entries |
 | [273](273-halt-after-interrupted-rename.md) | fixed | A halt after an interrupted rename is lost |
 | [274](274-delisting-published-after-open.md) | fixed | An interrupted delisting is published after the open |
 | [275](275-used-client-port.md) | fixed | `publish-config` accepts a client port that is in use |
@@ -213,7 +213,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [281](281-drop-copy-falls-behind.md) | fixed | A drop copy of several sessions never catches up over slow links |
 | [282](282-side-cancel-stalls-shard.md) | fixed | A large mass cancel with a Side stalls its shard |
 | [283](283-reports-follow-next-day.md) | fixed | `wex order reports --follow` goes silent after `next-day` |
-| [284](284-paused-publishers-miss-the-end.md) | open | Publishers that are paused during `next-day` leave the ITCH session without its end |
+| [284](284-paused-publishers-miss-the-end.md) | fixed | Publishers that are paused or down during `next-day` leave the ITCH session without its end |
 | [285](285-drop-copy-clock-correction.md) | fixed | A drop copy's replay is out of order after a clock correction |
 | [286](286-side-cancel-waits-for-other-partition.md) | fixed | A mass cancel with a Side waits for another partition |
 | [287](287-poss-dup-after-halted-shard.md) | fixed | After a halted shard's restart, an order with PossDupFlag takes effect again |
@@ -244,6 +244,46 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [312](312-clean-stop-during-peer-pause.md) | fixed | A clean stop during a short pause of the remaining peer sends no final state |
 | [313](313-gateway-exit-after-next-day.md) | fixed | A gateway's exit after `next-day` discards a native reader's fills |
 | [314](314-itch-reader-of-a-removed-partition.md) | fixed | A day with fewer partitions cuts off a lagging ITCH reader |
-| [315](315-refused-command-takes-effect.md) | open | A command that fails after the end of the day takes effect |
+| [315](315-refused-command-takes-effect.md) | fixed | A command that fails after the end of the day takes effect |
 | [316](316-old-tail-is-read.md) | fixed | A replica applies an unsaved entry that its repair has yet to overwrite |
 | [317](317-timeout-skips-closing.md) | fixed | A timeout can skip the closing of a node |
+| [318](318-two-emptied-replicas.md) | fixed | Two emptied replicas elect a lagging third |
+| [319](319-background-error-not-recorded.md) | fixed | A replica counts entries whose error a repair has consumed |
+| [320](320-recovery-drops-archive-link.md) | fixed | `recover-partition` drops an `archive` link |
+| [322](322-changed-archive-root.md) | fixed | A changed `archive_root` keeps every replica from starting |
+| [323](323-repeated-date-records.md) | fixed | A date that begins again loses an audit trail, and lists idle sessions as undelivered |
+| [324](324-reports-of-an-earlier-day.md) | fixed | The reports that `next-day` discards cannot be read, and some of their readers are not named |
+| [325](325-reports-omit-a-new-session.md) | fixed | `wex order reports --follow` omits a session that is added meanwhile |
+| [326](326-reports-out-of-symbol-order.md) | fixed | `wex order reports` prints a drop copy's events out of order |
+| [327](327-rollback-taken-for-lost-journal.md) | fixed | A FIX shard takes a partition's rollback for a loss of its own journal |
+| [328](328-grace-period-after-slow-logout.md) | fixed | FIX cancel on disconnect starts 2 s late after a Logout behind unread reports |
+| [329](329-void-fills-before-upgrade.md) | fixed | A FIX drop copy is not told of fills that were voided before the upgrade |
+| [330](330-live-drop-copy-busy.md) | fixed | A live drop copy of many sessions gives other members BUSY |
+| [331](331-reader-disconnects-during-wait.md) | fixed | A lagging native reader counts as complete once it disconnects |
+| [332](332-replay-fills-output-backlog.md) | fixed | A replay deposes the FIX primary if all nodes sync slowly |
+| [333](333-cold-election-adopts-a-copy.md) | fixed | A cold election adopts the journal of a copy of the cluster |
+| [334](334-archive-root-unmounted-at-first-use.md) | open | Segments move under an `archive_root` that is not mounted at its first use |
+| [335](335-removed-partition-failed-publisher.md) | fixed | A day with fewer partitions cuts off the reader of a failed publisher |
+| [336](336-full-read-ages-next-order.md) | fixed | After a read of exactly 4,096 bytes, the next order gets BUSY |
+| [337](337-member-setting-reaches-fix-link.md) | fixed | A member's new default cancels the orders of a connected FIX session |
+| [338](338-each-relay-lacks-another-partition.md) | open | A subscriber stays stale in one partition if each relay lacks another |
+| [339](339-paused-gateway-rejects-resume-position.md) | fixed | A gateway that was paused during `add-member` terminates a drop copy |
+| [340](340-paused-gateway-refuses-new-password.md) | fixed | A gateway that was paused during `rotate-credential` terminates a session |
+| [341](341-late-shard-misses-rollback.md) | open | A FIX shard that returns late misses a rollback |
+| [342](342-cold-start-waits-for-archive.md) | open | A cold start waits for one replica's unreadable archive |
+| [343](343-cancel-held-on-ordinary-day.md) | fixed | A FIX cancel of an unknown order waits for an unrelated partition |
+| [344](344-backup-hides-two-lost-disks.md) | open | A restored backup hides the loss of two disks |
+| [345](345-copy-elected-beside-unsaved-tail.md) | fixed | A copy's journal is elected if a peer has an unsaved tail |
+| [346](346-first-release-day-reports.md) | fixed | `wex order reports` gives a false cause for a day of the first release |
+| [347](347-stale-login-in-an-outage.md) | open | A restarted client's login in an outage never sets its grace period |
+| [348](348-replace-refused-before-replay.md) | fixed | A cancel that names a replace from before the replay finds no order |
+| [349](349-restored-login-too-old.md) | fixed | A login from `held-logins` is dated too early |
+| [350](350-overtaken-command-misses-partition.md) | fixed | A command that `next-day` overtakes succeeds without an added partition |
+| [351](351-overtaken-reference-price.md) | fixed | A reference price that `next-day` overtakes is confirmed, and then reverted |
+| [352](352-recovery-voids-fills-after-a-restore.md) | fixed | A recovery must void all that a restored partition has traded |
+| [353](353-login-retry-hides-lost-journal.md) | fixed | A failed connection hides the loss of a FIX shard's journals |
+| [354](354-relisted-after-end-of-day.md) | fixed | A symbol that is listed again after the end of the day gets its old last price |
+| [355](355-publisher-without-the-ended-day.md) | open | A publisher without the ended day's directory never serves its ITCH session |
+| [356](356-copy-without-its-own-id.md) | open | The directory ID does not reveal every copy of the cluster |
+| [357](357-removed-partition-without-publishers.md) | open | Removing a partition whose publishers are down leaves its ITCH session without an end |
+| [358](358-owner-rejected-in-an-outage.md) | fixed | In an outage, a replaced host's login ends the session's owner |
