@@ -1,17 +1,20 @@
 # Bug 357: removing a partition whose publishers are down leaves its ITCH session without an end
 
-Status: open.
+Status: fixed.
 
 **Found by.** A review of the fix of [bug 284](284-paused-publishers-miss-the-end.md).
 
-**Symptom.** `next-day --partitions` removes a partition while all of its publishers are down. The command warns and succeeds. No node ever serves that session's
-End of Session, or its events since the publishers stopped; only the journal has them.
+**Symptom.** `next-day --partitions` removed a partition while all of its publishers were down. The command warned and succeeded. No node ever served that session's
+End of Session, or its events since the publishers stopped; only the journal had them.
 
 **Cause.** A removed partition has neither publishers nor replicas on the next day, and `next-day` does not wait for nodes that are down.
 
-**Attempts.** None. Failing the first `next-day` in this case, as for a lagging reader, is left to try. Release fbfc45e promises that the command does not wait
-for a node that is down, so its repeat would still have to proceed. An operator avoids the case by starting a publisher first.
+**Fix.** As for a lagging reader, the command ends the day in the journals and then fails once, before it discards anything. A publisher that is started
+then serves the end. So does one on the next day, if the repeat omits `--partitions`.
 
-**Test.** `NextDayDeliveryIT.shouldNotRemoveAPartitionWithoutEndingItsItchSession`, an expected failure.
+An unchanged repeat removes the partition with a warning, and that session then has no end. Refusing it too was rejected: release fbfc45e promises that the
+command does not wait for a node that is down, and a scheduler's retry would leave the whole market closed.
 
-**Cost.** None.
+**Test.** `NextDayDeliveryIT.shouldNotRemoveAPartitionWithoutEndingItsItchSession` and `shouldFailOnlyOnceToRemoveAPartitionWhosePublishersAreDown`.
+
+**Cost.** One failure of `next-day` in that case.

@@ -296,7 +296,6 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 357, message = "End of Session of the removed partition")
     void shouldNotRemoveAPartitionWithoutEndingItsItchSession() throws IOException {
         createCluster("--partitions 2 --publishers 1 --sessions 2");
         ClusterConfig config = loadClusterConfig();
@@ -320,6 +319,19 @@ class NextDayDeliveryIT extends SystemTestBase {
                     .as("End of Session of the removed partition")
                     .isTrue();
         }
+    }
+
+    @Test
+    void shouldFailOnlyOnceToRemoveAPartitionWhosePublishersAreDown() {
+        createCluster("--partitions 2 --publishers 1 --sessions 2 --set reserved_orders=1000");
+        Path undeliveredFile = getUndeliveredFile();
+        runWex("admin close --dir D");
+        killNodes(waitForNodes(1, hasField("name", "publisher-1-0")));
+
+        startNextDay("--partitions 1").expectFailure("removes partitions [1]", "repeat the command");
+        startNextDay("--partitions 1").expectSuccess();
+
+        assertThat(undeliveredFile).content().contains("the ITCH session of partition 1");
     }
 
     @Test

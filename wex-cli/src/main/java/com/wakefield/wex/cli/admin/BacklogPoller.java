@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Asks the nodes which readers lack output of a day that has ended in every journal. */
@@ -48,6 +49,7 @@ final class BacklogPoller {
 
     private final Set<NodeConfig> failedPublishers = new HashSet<>();
     private final Set<String> reportedReaders = new HashSet<>();
+    private final Set<Integer> unservedPartitions = new TreeSet<>();
 
     enum State {
         COMPLETE,
@@ -124,6 +126,11 @@ final class BacklogPoller {
                 .toList();
     }
 
+    /** Returns the partitions that the next day removes, and none of whose publishers has answered the last poll. */
+    List<Integer> listUnservedPartitions() {
+        return List.copyOf(unservedPartitions);
+    }
+
     private Set<Integer> findSessionsWithReports() {
         return streamEnds.ends().stream().map(StreamEnd::session).collect(toSet());
     }
@@ -142,6 +149,8 @@ final class BacklogPoller {
                         .add(state);
             }
         });
+        removedPublishers.forEach(node -> unservedPartitions.add(node.partition()));
+        replies.keySet().forEach(node -> unservedPartitions.remove(node.partition()));
         List<Delivery> deliveries = new ArrayList<>();
         statesByReader.forEach((reader, states) -> deliveries.add(describeItchReader(reader, states)));
         removedPublishers.forEach(node -> deliveries.add(describeRemovedPublisher(node, replies.keySet())));

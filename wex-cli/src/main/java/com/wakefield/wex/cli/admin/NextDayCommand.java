@@ -202,6 +202,12 @@ final class NextDayCommand extends TopologyCommand {
                             + "; repeat the command, which waits again and then discards that output:"
                             + MatcherStatuses.formatLines(result.problems()));
         }
+        if (!poller.listUnservedPartitions().isEmpty() && !isRepeat) {
+            throw new IllegalStateException("the next day has not begun, because it removes partitions "
+                    + poller.listUnservedPartitions()
+                    + ", and none of their publishers answers. Start one and let its ITCH readers finish, or omit"
+                    + " --partitions. Then repeat the command, which otherwise discards the rest of those sessions");
+        }
         List<String> unconfirmedReaders = poller.listUnconfirmedReaders();
         if (!unconfirmedReaders.isEmpty()) {
             printProgress("these readers are not connected, and no node knows whether they have all reports: "
