@@ -21,6 +21,9 @@ of its replay, and any other mass cancel is sent to each partition after its rep
 ReasonCode 101. The digest can be in any partition, so the replays count together, without those that are down or have stalled for 1 to 2 s (`FixReplayedInput`). This also
 ended two faults of the first fix: a cancel right behind the Logon got "unknown order", and one that was held waited for all partitions.
 
+The operator who restarts the shard leaves a file with the trading day, which the first primary journals. Every session then starts with lost history. Without that file,
+a loss is known only once a partition reveals it (bugs 303, 343 and 353). With it, also a session that had not logged on gets 107 for a new order with PossResend on that day.
+
 A recovery from a surviving journal was not built: that journal can lack the newest ClOrdIDs, and there may be none.
 
 **Test.** `SequenceResetTest`, `RestartedShardTest`, `HeldCancelTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
@@ -44,10 +47,8 @@ A mass cancel with a Side leaves its digest only in the cancel of an order, so o
 later orders. That case is not impossible: each such request could also send every partition a native request without effect. That was not built, because
 it adds a new kind of pending request to every ordinary day, and false refusals to native drop copies.
 
-Two more cases have a fix left to try:
+One more case has a fix left to try:
 
-- Until a partition has revealed the loss, a repeated order gets busy, and a cancel or status request can get "unknown order" (bugs 303, 343 and 353;
-  `shouldNotAnswerBusyToARepeatBeforeAPartitionHasRevealedTheLoss`). The operator who restarts the shard knows of the loss, and could leave a marker for it.
 - A session over its memory share cannot cancel by the ClOrdID of a replace that preceded its order's replay (bug 348;
   `shouldCancelBehindAnEarlyReplaceOfASessionOverItsMemoryShare`). Those ClOrdIDs could go to disk, as in bug 86.
 

@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** A partition reveals the loss by rejecting a login number that it has seen. Each failed connection took a new number, so the first login that arrived was already higher.
 
 **Fix.** Until a session has replayed the day, a connection that has sent no login leaves its number to the next. A failover, or a gateway that fails during the login, still
-takes a number; [bug 13](013-fix-reset-and-lost-clordids.md) lists that case.
+takes a number; the operator's marker of [bug 13](013-fix-reset-and-lost-clordids.md) covers that case.
 
 **Test.** `RestartedShardTest.shouldNoticeTheLossAfterFailedConnectionsToOrderGateways`. `shouldNotAnswerBusyToAResendForAPartitionThatHasNeverBeenReplayed` used this bug to hide
 the loss, and now uses a failover.

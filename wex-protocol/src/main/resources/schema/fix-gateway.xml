@@ -36,6 +36,8 @@
     <field name="partitionCount" id="5" type="uint16"/>
     <field name="shard" id="6" type="uint16"/>
     <field name="shardCount" id="7" type="uint16"/>
+    <field name="followsLostJournal" id="8" type="BooleanType" sinceVersion="3"
+      description="The operator has stated that the shard had another journal on this day."/>
   </sbe:message>
 
   <sbe:message name="FixAccountInput" id="201" description="Creates a session. No effect if it exists.">

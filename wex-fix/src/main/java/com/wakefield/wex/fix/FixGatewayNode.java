@@ -60,6 +60,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     private final EventLoop loop;
     private final FixState.Day day;
+    private final boolean followsLostJournal;
     private final @Nullable FixTls tls;
     private final Replica<FixState> replica;
     private final long maxStateBytes;
@@ -97,6 +98,9 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.directory = new FixDirectory(config, shard);
         this.day = new FixState.Day(
                 config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
+        this.followsLostJournal = conditions
+                .recordDisk()
+                .exists("lost-" + ClusterConfig.formatFixShardName(shard) + "-" + config.tradingDay());
         this.maxStateBytes = computeMaxStateBytes(config, node);
         this.tls = config.tls()
                 .createServerContext(Service.FIX)
@@ -224,7 +228,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             }
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
-                server = new SessionServer(loop, replica, directory, day, maxStateBytes, counters, blockLoader);
+                server = new SessionServer(loop, replica, directory, new SessionServer.StartingDay(day, followsLostJournal), maxStateBytes, counters, blockLoader);
             }
         }
 

@@ -219,13 +219,27 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 13, message = "5002=\"107\"")
     void shouldNotAnswerBusyToARepeatBeforeAPartitionHasRevealedTheLoss() {
+        lossMarker = "lost-fix-shard-0-" + exchange.getConfig().tradingDay();
         restartShardWithoutRevealingTheLoss();
 
         member.sendOrder("11=Z|55=ZETA");
-
         member.expectMessage("150=8|11=Z|5002=107");
+        member.send("35=F|11=cancel|41=Z");
+        member.expectSilence();
+        exchange.getConfig().getReplicas(1).forEach(exchange::startNode);
+
+        member.expectMessage("150=0");
+        member.expectMessage("150=4|11=cancel");
+        member.enterOrder("11=A");
+    }
+
+    @Test
+    void shouldIgnoreTheLossMarkerOfAnotherDay() {
+        lossMarker = "lost-fix-shard-0-" + (exchange.getConfig().tradingDay() - 1);
+        restartShardWithoutRevealingTheLoss();
+
+        member.enterOrder("11=A");
     }
 
     @Test

@@ -12,6 +12,9 @@ abstract class RestartedShardTestBase {
     final TestExchange exchange = new TestExchange();
     final TestInitiator member = exchange.logOn("fix-1");
 
+    /** The name of a file that {@link #restartShardDuringAnOutage} leaves beside the start records, if any. */
+    String lossMarker = "";
+
     @AfterEach
     void closeExchange() {
         exchange.close();
@@ -24,7 +27,11 @@ abstract class RestartedShardTestBase {
     /** Order Z is in a partition that stays down. Returns the order gateways, which are down too. */
     List<NodeConfig> restartShardDuringAnOutage() {
         member.enterOrder("11=Z|55=ZETA");
-        exchange.restartFixShardWithEmptyDisks();
+        exchange.restartFixShardWithEmptyDisks(disk -> {
+            if (!lossMarker.isEmpty()) {
+                disk.open(lossMarker).close();
+            }
+        });
         List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
         exchange.getProcesses(gateways).forEach(SimulatedProcess::crash);
         getReplicaProcesses(1).forEach(SimulatedProcess::crash);

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,9 +133,14 @@ final class TestExchange implements AutoCloseable {
 
     /** Follows the procedure for a halted shard. */
     void restartFixShardWithEmptyDisks() {
+        restartFixShardWithEmptyDisks(disk -> {});
+    }
+
+    void restartFixShardWithEmptyDisks(Consumer<SimulatedDisk> diskInitializer) {
         for (NodeConfig node : config.getFixGateways(0)) {
             getProcess(node).crash();
             getDisk(node).wipe();
+            diskInitializer.accept(getDisk(node));
         }
         config.getFixGateways(0).forEach(this::startNode);
         waitUntilReady();

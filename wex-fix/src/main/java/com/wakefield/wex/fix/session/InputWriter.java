@@ -93,9 +93,9 @@ final class InputWriter {
         }
     }
 
-    void appendStartDay(FixState.Day day, long hashSeed) {
+    void appendStartDay(FixState.Day day, long hashSeed, boolean followsLostJournal) {
         startInput(new FixStartDayInputEncoder(), null)
-                .hashSeed(hashSeed)
+                .hashSeed(hashSeed).followsLostJournal(Booleans.encode(followsLostJournal))
                 .tradingDay(day.tradingDay())
                 .maxClOrdIdCount(day.maxClOrdIdCount())
                 .formatVersion(FixFormat.CURRENT.getVersion())

@@ -67,15 +67,19 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final MessageReader reader = new MessageReader();
     private FixDirectory directory;
 
-    /** Call this on becoming the serving primary, when every entry is applied. Starts {@code day} if it is new. */
+    /** What the first input of an empty journal says. */
+    public record StartingDay(FixState.Day day, boolean followsLostJournal) {}
+
+    /** Call this on becoming the serving primary, when every entry is applied. Starts the day if it is new. */
     public SessionServer(
             EventLoop loop,
             Replica<FixState> replica,
             FixDirectory directory,
-            FixState.Day day,
+            StartingDay startingDay,
             long maxStateBytes,
             FixCounters counters,
             BlockLoader blockLoader) {
+        FixState.Day day = startingDay.day();
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
@@ -91,7 +95,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
         if (state.getDay().tradingDay() == 0) {
-            inputs.appendStartDay(day, loop.getRandom().nextLong());
+            inputs.appendStartDay(day, loop.getRandom().nextLong(), startingDay.followsLostJournal());
         } else if (state.getFormat() != FixFormat.CURRENT) {
             inputs.appendUpgrade();
         }

@@ -105,6 +105,7 @@ public final class FixState implements StateMachine {
     private long dayStartNs;
     private long hashSeed;
     private long stateHash;
+    private boolean followsLostJournal;
     private boolean requiresJournalReplay;
 
     /** Returns the journal's day, whose {@code tradingDay} is 0 until it has started. */
@@ -162,6 +163,7 @@ public final class FixState implements StateMachine {
         output.writeLong(dayStartNs);
         output.writeLong(hashSeed);
         output.writeLong(stateHash);
+        output.writeBoolean(followsLostJournal);
         arena.writeTo(output);
         output.writeInt(sessions.size());
         for (SessionState session : sessions) {
@@ -184,6 +186,7 @@ public final class FixState implements StateMachine {
         if (requiresJournalReplay) {
             return;
         }
+        followsLostJournal = input.readBoolean();
         arena.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             SessionState session =
@@ -396,6 +399,7 @@ public final class FixState implements StateMachine {
         long timeUs = NANOSECONDS.toMicros(timestampNs);
         SessionState session =
                 addSession(new SessionState.Identity(input.session(), input.memberId(), isDropCopy), timeUs + 1);
+        session.hasLostHistory = followsLostJournal;
         session.ownExecIdCount = format.isBefore(FixFormat.V4) ? 0 : timeUs;
         if (format.isBefore(FixFormat.V4)) {
             sessions.stream()
@@ -411,6 +415,7 @@ public final class FixState implements StateMachine {
                 input.tradingDay(), input.shard(), input.shardCount(), input.partitionCount(), input.maxClOrdIdCount());
         dayStartNs = timestampNs;
         hashSeed = input.hashSeed();
+        followsLostJournal = Booleans.decode(input.followsLostJournal());
     }
 
     private SessionState addSession(SessionState.Identity identity, long firstRequestId) {
