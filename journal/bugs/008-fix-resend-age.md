@@ -26,7 +26,9 @@ before it began, and a journal has one in progress at a time. So with syncs of S
 the load is. The shard can only count that wait or leave it out. Counting it refuses at least (S - 5) / S of all orders of a healthy shard, 37% at 8 ms, and refusing does not
 shorten the wait, because a refusal is saved too. That was built, and was bug 311. Leaving it out is bounded by the fastest recent sync, so a queue that grows is still counted.
 Overlapping syncs would only move the wait into the file system, which commits one transaction at a time on ext4; that was not measured.
-This does not cover QueuedMicros, which could report the whole wait without refusing on it. That needs a second native field, and is left to try.
+
+Reporting the whole wait in QueuedMicros without refusing on it was not built. The field is the time that counts toward the 5 ms, and the `wex check` of fbfc45e takes a value over
+5,000 in an accepted order for a broken limit. With steady syncs of 8 ms, it would fail a healthy shard. A further tag would be a new feature, and would leave this one as it is.
 
 **Test.** `ResentOrderTest`, `SyncedOverloadTest` and `OverloadTest` in `wex-fix`, which has its released jitter again, and no warm-up orders.
 `SyncedOverloadTest.shouldCountTheWaitBehindASlowSyncButNotTheSyncItself` is an expected failure. While it passed, steady syncs of 8 ms made 94% of

@@ -21,6 +21,9 @@ of its replay, and any other mass cancel is sent to each partition after its rep
 ReasonCode 101. The digest can be in any partition, so the replays count together, without those that are down or have stalled for 1 to 2 s (`FixReplayedInput`). This also
 ended two faults of the first fix: a cancel right behind the Logon got "unknown order", and one that was held waited for all partitions.
 
+A mass cancel with a Side is no native request, so it also sends its partitions a *digest marker*: a mass cancel of the order IDs below 1, which cancels nothing. It precedes
+the session's later orders there, and is resent until it is answered. The member's report does not wait for it.
+
 The operator who restarts the shard leaves a file with the trading day, which the first primary journals. Every session then starts with lost history. Without that file,
 a loss is known only once a partition reveals it (bugs 303, 343 and 353). With it, also a session that had not logged on gets 107 for a new order with PossResend on that day.
 
@@ -32,7 +35,8 @@ member's own, as `FixPromisesTest` shows.
 
 **Cost.** A reset repeats more reports, and any unconfirmed report causes a TestRequest in each heartbeat interval. A digest takes up to 8
 bytes in a partition's journal and in its stored answer. After a loss of the journals, a partition that is down stops the session's orders
-in all partitions, and a member's cancels wait for the replay of its day. Cancel on disconnect and the kill switch do not wait.
+in all partitions, and a member's cancels wait for the replay of its day. Cancel on disconnect and the kill switch do not wait. A digest marker is one more input in each
+partition, and counts as an unanswered request while one is down.
 
 **Still open.** After such a loss, a ClOrdID is treated as new if no partition that is up has its digest. Each case has two histories that leave
 the same data on all nodes that are up, but need different answers.
@@ -42,10 +46,6 @@ the same data on all nodes that are up, but need different answers.
 | Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldNotReuseAClOrdIdThatOnlyAnUnavailablePartitionKnows`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
 | Precedes an upgrade on that day | The released formats wrote the ClOrdID only to the lost journals |
-
-A mass cancel with a Side leaves its digest only in the cancel of an order, so one that found none is in the second row (`shouldNotRepeatASideCancelThatHasFoundNoOrder`), and its repeat cancels
-later orders. That case is not impossible: each such request could also send every partition a native request without effect. That was not built, because
-it adds a new kind of pending request to every ordinary day, and false refusals to native drop copies.
 
 One more case has a fix left to try:
 

@@ -228,7 +228,14 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             }
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
-                server = new SessionServer(loop, replica, directory, new SessionServer.StartingDay(day, followsLostJournal), maxStateBytes, counters, blockLoader);
+                server = new SessionServer(
+                        loop,
+                        replica,
+                        directory,
+                        new SessionServer.StartingDay(day, followsLostJournal),
+                        maxStateBytes,
+                        counters,
+                        blockLoader);
             }
         }
 

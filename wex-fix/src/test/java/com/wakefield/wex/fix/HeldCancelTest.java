@@ -153,6 +153,35 @@ class HeldCancelTest extends RestartedShardTestBase {
     }
 
     @Test
+    void shouldNotRepeatASideCancelWhoseOrdersWereInAPartitionThatIsDown() {
+        member.enterOrder("11=Z|55=ZETA");
+        member.send("35=q|11=bids|530=7|54=1");
+        member.expectMessage("150=4");
+        member.expectMessage("35=r");
+        member.enterOrder("11=A");
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
+
+        restartShardAndSendBehindLogon("35=q|11=bids|530=7|54=1");
+
+        member.expectMessage("150=0");
+        member.expectMessage("35=r|5002=101");
+        member.expectSilence();
+        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isZero();
+    }
+
+    @Test
+    void shouldKeepTheOtherSideWhenANewSideCancelPrecedesTheReplay() {
+        member.enterOrder("11=A|54=2");
+
+        restartShardAndSendBehindLogon("35=q|11=bids|530=7|54=1");
+
+        member.expectMessage("150=0");
+        member.expectMessage("35=r|533=0|531=7");
+        member.expectSilence();
+        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isZero();
+    }
+
+    @Test
     void shouldNotReuseAClOrdIdForACancelThatPrecedesTheReplay() {
         member.enterOrder("11=A");
         member.enterOrder("11=B");
@@ -248,7 +277,6 @@ class HeldCancelTest extends RestartedShardTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 13, message = "5002=\"101\"")
     void shouldNotRepeatASideCancelThatHasFoundNoOrder() {
         member.send("35=q|11=bids|530=7|54=1");
         member.expectMessage("35=r|533=0");

@@ -3,6 +3,7 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,7 +83,8 @@ class SideMassCancelTest {
         member.send("35=q|11=A|530=7|54=1");
         member.send("35=q|11=B|530=1|55=ZETA|54=1");
         member.expectMessage("150=4|11=ACME bid");
-        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isEqualTo(3);
+        // The three requests, and the digest markers of A and B.
+        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isEqualTo(5);
         // These cause a snapshot.
         for (int index = 0; index < 400; index++) {
             member.enterOrder("11=" + index);
@@ -118,7 +120,9 @@ class SideMassCancelTest {
 
         IntStream.rangeClosed(0, orderCount).forEach(index -> member.expectMessage("150=4|55=ACME|54=1"));
         AtomicInteger cancelCount = new AtomicInteger();
-        exchange.getFixState("fix-1").forEachPendingRequest((request, loginNumber) -> cancelCount.incrementAndGet());
+        exchange.getFixState("fix-1")
+                .forEachPendingRequest(
+                        (request, loginNumber) -> cancelCount.addAndGet(request.action() == Action.CANCEL ? 1 : 0));
         assertThat(cancelCount).as("unanswered cancels").hasValueBetween(1, 1_024);
         // This order would overtake cancels that are not sent yet.
         member.sendOrder("11=B|55=ZETA|54=2");

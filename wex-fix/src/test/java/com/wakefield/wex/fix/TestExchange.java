@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Two partitions, two order gateways and one FIX shard on a simulated network, each node on its own host. */

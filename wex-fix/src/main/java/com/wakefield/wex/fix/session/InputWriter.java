@@ -95,7 +95,8 @@ final class InputWriter {
 
     void appendStartDay(FixState.Day day, long hashSeed, boolean followsLostJournal) {
         startInput(new FixStartDayInputEncoder(), null)
-                .hashSeed(hashSeed).followsLostJournal(Booleans.encode(followsLostJournal))
+                .hashSeed(hashSeed)
+                .followsLostJournal(Booleans.encode(followsLostJournal))
                 .tradingDay(day.tradingDay())
                 .maxClOrdIdCount(day.maxClOrdIdCount())
                 .formatVersion(FixFormat.CURRENT.getVersion())

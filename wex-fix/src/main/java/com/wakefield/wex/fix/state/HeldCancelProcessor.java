@@ -43,7 +43,9 @@ final class HeldCancelProcessor {
                 session.sideCancels.getProgress(pending.request().requestId()).isDuplicate = true;
             } else if ((PendingRequests.isHeld(pending) || session.awaitsReplay(pending.request()))
                     && isRecovered(session, pending)) {
-                requests.answerDuplicate(session, pending);
+                if (!PendingRequests.isDigestMarker(pending)) {
+                    requests.answerDuplicate(session, pending);
+                }
                 requests.completeRequest(session);
             }
         });

@@ -110,6 +110,21 @@ final class PendingRequests {
         arena.putLong(selectedAddress + HELD_ORDER_ID_OFFSET, cancel.targetOrderId());
     }
 
+    /**
+     * Adds a mass cancel that only leaves {@code digest} in the partitions of {@code symbol}. It covers the order IDs
+     * below 1 and names no login, so it cancels nothing. A partition answers with MASS_CANCELED or DUPLICATE.
+     */
+    RequestDecoder addDigestMarker(FixRequestInputDecoder input, long digest, long symbol) {
+        RequestDecoder request = add(input, digest, ClOrdIdSet.NO_KEY, 0, symbol);
+        encoder.request().orderId(1);
+        setFirstLoginNumber(0);
+        return request;
+    }
+
+    static boolean isDigestMarker(FixRequestInputDecoder pending) {
+        return pending.request().action() == Action.MASS_CANCEL && pending.msgType() == 0 && pending.clOrdId(0) != 0;
+    }
+
     static boolean isHeld(FixRequestInputDecoder pending) {
         return pending.request().action() == Action.CANCEL && pending.request().firstOrderId() == 0;
     }

@@ -46,6 +46,10 @@ final class ReportProcessor {
         }
         // The second answer to a resent cancel finds no pending request, and neither does any report to a drop copy.
         FixRequestInputDecoder pending = session.pendingRequests.findAnswered(report);
+        if (pending != null && session.awaitsReplay(pending.request()) && mayAnswerLostRequest(session, report)) {
+            // That partition has not been sent this copy. All copies of a digest marker have the same order ID.
+            pending = null;
+        }
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
             case NOTICE -> {
@@ -267,9 +271,16 @@ final class ReportProcessor {
             case MASS_CANCELED -> onMassCanceled(session, report, pending);
             case REJECTED -> refuse(session, pending, report.reasonRaw(), report.queuedUs());
             case NOT_OPEN -> refuse(session, pending, FixReason.NOT_OPEN.getCode(), report.queuedUs());
+            case DUPLICATE -> {
+                // A resent mass cancel gets this while its first copy is still running.
+                if (PendingRequests.isDigestMarker(pending)) {
+                    onMassCanceled(session, report, pending);
+                } else if (!Requests.isCancel(pending.request().action())) {
+                    refuse(session, pending, FixReason.BUSY.getCode(), report.queuedUs());
+                }
+            }
             default -> {
-                // An order is sent only once, so UNAVAILABLE says as much as BUSY. A resent mass cancel gets DUPLICATE
-                // while its first copy is still running.
+                // An order is sent only once, so UNAVAILABLE says as much as BUSY.
                 if (!Requests.isCancel(pending.request().action())) {
                     refuse(session, pending, FixReason.BUSY.getCode(), report.queuedUs());
                 }
@@ -293,7 +304,7 @@ final class ReportProcessor {
     }
 
     private void refuse(SessionState session, FixRequestInputDecoder pending, short reason, int queuedUs) {
-        if (SideCancelProcessor.isPartOfSideCancel(pending)) {
+        if (SideCancelProcessor.isPartOfSideCancel(pending) || PendingRequests.isDigestMarker(pending)) {
             requests.completeRequest(session);
             return;
         }

@@ -111,10 +111,21 @@ final class RequestProcessor {
 
     /** Forwards a cancel or mass cancel that has no MsgType. {@code clOrdId} only determines its digest. */
     void forwardOwnCancel(SessionState session, Action action, String clOrdId, long firstOrderId, long symbol) {
+        forward(session, createOwnInput(action, clOrdId), ClOrdIdSet.NO_KEY, firstOrderId, symbol);
+    }
+
+    /** Lets a replay of the partitions of {@code symbol} show that {@code clOrdId} is used. */
+    void forwardDigestMarker(SessionState session, String clOrdId, long symbol) {
+        FixRequestInputDecoder input = createOwnInput(Action.MASS_CANCEL, clOrdId);
+        state.getListener()
+                .onRequest(session, session.pendingRequests.addDigestMarker(input, computeDigest(input), symbol), 0);
+    }
+
+    private static FixRequestInputDecoder createOwnInput(Action action, String clOrdId) {
         FixRequestInputEncoder encoder = new FixRequestInputEncoder();
         Frame input = new Frame().wrap(Frame.allocate(encoder), 0);
         encoder.clOrdId(clOrdId).request().action(action);
-        forward(session, input.decode(new FixRequestInputDecoder()), ClOrdIdSet.NO_KEY, firstOrderId, symbol);
+        return input.decode(new FixRequestInputDecoder());
     }
 
     /**

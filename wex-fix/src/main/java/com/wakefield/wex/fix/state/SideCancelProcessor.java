@@ -57,6 +57,9 @@ final class SideCancelProcessor {
         }
         session.pendingRequests.add(input, 0, clOrdIdKey, 0, symbol);
         session.sideCancels.addRequest(requestId).isPartitionReplayed = !Booleans.decode(input.precedesReplay());
+        if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
+            requests.forwardDigestMarker(session, input.clOrdId(), symbol);
+        }
         startBatches(session, requestId, lists);
         continueRequests(session);
         return true;
