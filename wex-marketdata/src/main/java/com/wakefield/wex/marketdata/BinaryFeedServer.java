@@ -43,6 +43,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,8 @@ final class BinaryFeedServer implements Acceptor {
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private int firstCheckedIndex;
     private Readiness readiness = Readiness.STARTING;
+    private @Nullable Readiness directReadiness;
+    private Set<String> childRelayNames = Set.of();
 
     BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.loop = loop;
@@ -96,6 +100,20 @@ final class BinaryFeedServer implements Acceptor {
             clients.forEach(Client::sendStatus);
         } else if (readiness.dependsOnSubscriptions()) {
             clients.forEach(Client::sendStatusIfSubscriptionsChanged);
+        }
+    }
+
+    /**
+     * Sets what this relay lacks without the partitions that it gets from siblings, or null if it gets none. All nodes
+     * except {@code childRelayNames} are told that instead, so that links between siblings cannot form a cycle.
+     */
+    void setDirectReadiness(@Nullable Readiness directReadiness, Set<String> childRelayNames) {
+        boolean hasChanged = !Objects.equals(this.directReadiness, directReadiness)
+                || (directReadiness != null && !this.childRelayNames.equals(childRelayNames));
+        this.directReadiness = directReadiness;
+        this.childRelayNames = childRelayNames;
+        if (hasChanged) {
+            clients.stream().filter(client -> client.account == null).forEach(Client::sendStatus);
         }
     }
 
@@ -141,7 +159,7 @@ final class BinaryFeedServer implements Acceptor {
     public ConnectionHandler accept(Connection connection, String username) {
         Account account = accountsByUsername.get(username);
         FeedQuotas quotas = account == null ? conflator.getNodeQuotas() : conflator.getAccountQuotas();
-        Client client = new Client(connection, account, quotas.tryReserve(username));
+        Client client = new Client(connection, username, account, quotas.tryReserve(username));
         if (client.reservation != null) {
             clients.add(client);
             client.sendStatus();
@@ -170,6 +188,7 @@ final class BinaryFeedServer implements Acceptor {
     /** A connection, which its first message makes a subscriber's session or a child relay's link. */
     private final class Client implements ConnectionHandler, UpdateSink {
         private final Connection connection;
+        private final String username;
 
         /** Null for a relay. */
         private final @Nullable Account account;
@@ -182,7 +201,12 @@ final class BinaryFeedServer implements Acceptor {
         private PartitionSet usedPartitions = PartitionSet.NONE;
         private long heartbeatDueNs;
 
-        Client(Connection connection, @Nullable Account account, FeedQuotas.@Nullable Reservation reservation) {
+        Client(
+                Connection connection,
+                String username,
+                @Nullable Account account,
+                FeedQuotas.@Nullable Reservation reservation) {
+            this.username = username;
             this.connection = connection;
             this.account = account;
             this.reservation = reservation;
@@ -262,7 +286,12 @@ final class BinaryFeedServer implements Acceptor {
 
         private void sendStatus() {
             usedPartitions = readiness.getUsedPartitions(session);
-            DirectBuffer status = readiness.encodeStatus(tradingDay, usedPartitions, connection.getProtocolVersion());
+            Readiness reportedReadiness =
+                    directReadiness != null && account == null && !childRelayNames.contains(username)
+                            ? directReadiness
+                            : readiness;
+            DirectBuffer status =
+                    reportedReadiness.encodeStatus(tradingDay, usedPartitions, connection.getProtocolVersion());
             connection.appendFrames(status, 0, status.capacity());
             postponeHeartbeat();
         }

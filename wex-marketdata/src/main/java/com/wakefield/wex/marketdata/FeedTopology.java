@@ -8,6 +8,8 @@ import com.wakefield.wex.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -57,6 +59,11 @@ public final class FeedTopology {
         return orderByPreference(tier, tier.indexOf(node)).stream()
                 .filter(endpoint -> !endpoint.equals(node.getEndpoint(Service.FEED)))
                 .toList();
+    }
+
+    /** Returns the names of the relays in the tier below {@code relay}. */
+    Set<String> getChildNames(NodeConfig relay) {
+        return getRelays(relay.tier() + 1).stream().map(NodeConfig::name).collect(Collectors.toSet());
     }
 
     private List<Endpoint> orderParents(NodeConfig relay, List<NodeConfig> parents) {

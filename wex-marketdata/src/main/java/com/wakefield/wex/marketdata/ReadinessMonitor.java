@@ -64,6 +64,12 @@ final class ReadinessMonitor {
         listener.accept(new Readiness(partitions, partitions));
     }
 
+    /** Returns the node whose missing partitions the listener was last given as the sibling's. */
+    @Nullable
+    Endpoint findSibling() {
+        return probe == null ? null : probe.findServer();
+    }
+
     private void checkSiblings() {
         if (probe == null) {
             List<Endpoint> siblings = new FeedTopology(cluster).getSiblings(node);

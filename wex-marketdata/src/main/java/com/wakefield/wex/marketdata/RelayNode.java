@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.AccessProtocol;
@@ -14,8 +16,10 @@ import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +27,8 @@ import java.util.stream.IntStream;
  * requested, and keeps no durable state.
  */
 public final class RelayNode implements ManagedNode {
+    /** An attempt at a sibling replaces one at a publisher, so it must be rare enough for those to finish. */
+    private static final long SIBLING_ATTEMPT_INTERVAL_NS = SECONDS.toNanos(1);
 
     private final NodeConfig node;
     private final int partitionCount;
@@ -32,6 +38,8 @@ public final class RelayNode implements ManagedNode {
     private final WebSocketFeedServer webSocketServer;
     private final ClientDrain drain;
     private final ReadinessMonitor readinessMonitor;
+    private final Timer siblingAttemptTimer;
+    private Set<String> childNames;
 
     public RelayNode(EventLoop loop, ClusterConfig cluster, NodeConfig node) {
 
@@ -40,6 +48,8 @@ public final class RelayNode implements ManagedNode {
         this.conflator = new Conflator(loop, cluster.listings(), this::onRequestedDepthChange, FeedLimits.DEFAULTS);
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
         this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
+        this.siblingAttemptTimer = loop.createTimer(() -> {});
+        this.childNames = new FeedTopology(cluster).getChildNames(node);
         this.drain = new ClientDrain(loop);
         this.webSocketServer = new WebSocketFeedServer(loop, cluster, node.getEndpoint(Service.WEBSOCKET), conflator);
         for (List<Endpoint> parents : new FeedTopology(cluster).getParentGroups(node)) {
@@ -84,6 +94,8 @@ public final class RelayNode implements ManagedNode {
         for (int index = 0; index < links.size(); index++) {
             links.get(index).setParents(parentGroups.get(index));
         }
+        childNames = new FeedTopology(config).getChildNames(node);
+        updateReadiness();
     }
 
     @Override
@@ -101,9 +113,20 @@ public final class RelayNode implements ManagedNode {
         return links.stream().allMatch(ParentLink::isReady);
     }
 
+    /** The order of the calls ensures that no sibling is ever told of a partition that comes from a sibling. */
     private void updateReadiness() {
+        boolean usesSibling = links.stream().anyMatch(ParentLink::usesSibling);
+        if (usesSibling) {
+            PartitionSet partitions = PartitionSet.of(IntStream.range(0, partitionCount)
+                    .filter(partition ->
+                            lacksPartition(partition) || links.get(partition).usesSibling()));
+            server.setDirectReadiness(new Readiness(partitions, partitions), childNames);
+        }
         readinessMonitor.setMissingPartitions(
                 PartitionSet.of(IntStream.range(0, partitionCount).filter(this::lacksPartition)));
+        if (!usesSibling) {
+            server.setDirectReadiness(null, childNames);
+        }
     }
 
     @Override
@@ -116,6 +139,20 @@ public final class RelayNode implements ManagedNode {
     private void onReadiness(Readiness readiness) {
         server.setReadiness(readiness);
         webSocketServer.setReadiness(readiness);
+        if (node.tier() == 1 && readiness.dependsOnSubscriptions() && !siblingAttemptTimer.isScheduled()) {
+            trySibling(readiness.siblingMissingPartitions());
+        }
+    }
+
+    /** Each of two relays lacks a partition that the other has, so no move would give a subscriber all of its books. */
+    private void trySibling(PartitionSet siblingMissingPartitions) {
+        Endpoint sibling = readinessMonitor.findSibling();
+        if (sibling != null) {
+            siblingAttemptTimer.schedule(SIBLING_ATTEMPT_INTERVAL_NS);
+            IntStream.range(0, partitionCount)
+                    .filter(partition -> !siblingMissingPartitions.contains(partition))
+                    .forEach(partition -> links.get(partition).trySibling(sibling, partition));
+        }
     }
 
     private void onRequestedDepthChange(int topicIndex) {

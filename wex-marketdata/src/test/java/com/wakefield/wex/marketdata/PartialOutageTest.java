@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failover in the first partition while the second has no feed. */
@@ -58,10 +60,10 @@ class PartialOutageTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(bug = 338, message = "whether a book of each partition is current")
-    void shouldKeepBothPartitionsCurrentIfEachRelayLacksAnother() {
-        startFeed(2);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shouldKeepBothPartitionsCurrentIfEachRelayLacksAnother(int tierCount) {
+        startFeed(tierCount);
         VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
 
         cutRelay("relay-1-0", 0);
@@ -72,6 +74,73 @@ class PartialOutageTest {
                         .map(symbol -> !subscriber.client.findBook(symbol).isStale()))
                 .as("whether a book of each partition is current")
                 .containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shouldMarkBooksStaleIfTheSiblingLosesThePartitionToo(int tierCount) {
+        List<VerifyingSubscriber> subscribers = startWithLinksBetweenSiblings(tierCount);
+
+        cutRelay("relay-1-1", 0);
+        feed.tradeFor(500);
+
+        for (int checkCount = 0; checkCount < 100; checkCount++) {
+            feed.tradeFor(50);
+            assertThat(subscribers).allMatch(VerifyingSubscriber::isEveryBookStale);
+        }
+    }
+
+    @Test
+    void shouldMarkBooksStaleIfTheSiblingIsFrozen() {
+        List<VerifyingSubscriber> subscribers = startWithLinksBetweenSiblings(1);
+
+        feed.getProcess("relay-1-1").pause();
+        feed.tradeFor(1_000);
+
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isEveryBookStale);
+    }
+
+    @Test
+    void shouldReturnFromTheSiblingToAPublisherWithoutAStaleMark() {
+        VerifyingSubscriber subscriber = startWithLinksBetweenSiblings(1).get(0);
+        int expectedStaleCount = subscriber.staleCount;
+
+        feed.simulation.getNetwork().heal();
+        feed.tradeFor(3_000);
+        feed.getProcess("relay-1-1").crash();
+        feed.tradeFor(100);
+        feed.runFor(50);
+
+        assertThat(subscriber.isCurrent()).isTrue();
+        assertThat(subscriber.staleCount).isEqualTo(expectedStaleCount);
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void shouldHaveCurrentBooksExactlyIfARelayReachesThePartitionAfterRandomCuts(int seed) {
+        feed = new SimulatedFeed(
+                seed,
+                new MockPartition(TestClusters.LISTINGS),
+                TestClusters.createCluster(Collections.nCopies(1 + seed % 2, 3), 2));
+        List<VerifyingSubscriber> subscribers = IntStream.range(0, 3)
+                .mapToObj(index -> feed.subscribeToAll(index, index == 0 ? 1 : 10, 0))
+                .toList();
+        RandomGenerator random = new SplittableRandom(seed);
+
+        for (int roundIndex = 0; roundIndex < 6; roundIndex++) {
+            boolean isReachable = false;
+            for (int changeIndex = 0; changeIndex < 3; changeIndex++) {
+                feed.tradeFor(random.nextInt(1_000));
+                isReachable = cutRandomLinks(random);
+            }
+            feed.runFor(5_000);
+            feed.tradeFor(50);
+            feed.runFor(50);
+
+            assertThat(subscribers)
+                    .as("round %d, partition 0 reachable: %b", roundIndex, isReachable)
+                    .allMatch(isReachable ? VerifyingSubscriber::isCurrent : VerifyingSubscriber::isEveryBookStale);
+        }
     }
 
     @Test
@@ -86,6 +155,39 @@ class PartialOutageTest {
         feed.runFor(400);
 
         assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    private static IntStream getSeeds() {
+        return IntStream.range(0, 10);
+    }
+
+    /** Replaces all cuts, and returns whether any of three first-tier relays reaches partition 0. */
+    private boolean cutRandomLinks(RandomGenerator random) {
+        feed.simulation.getNetwork().heal();
+        boolean isReachable = false;
+        for (int relayIndex = 0; relayIndex < 3; relayIndex++) {
+            if (random.nextInt(3) > 0) {
+                cutRelay("relay-1-" + relayIndex, 0);
+            } else {
+                isReachable = true;
+            }
+            if (random.nextInt(3) > 0) {
+                cutRelay("relay-1-" + relayIndex, 1);
+            }
+        }
+        return isReachable;
+    }
+
+    /** Returns a current subscriber of each edge relay, while each first-tier relay is cut off from one partition. */
+    private List<VerifyingSubscriber> startWithLinksBetweenSiblings(int tierCount) {
+        startFeed(tierCount);
+        List<VerifyingSubscriber> subscribers = List.of(feed.subscribeToAll(0, 10, 0), feed.subscribeToAll(1, 10, 0));
+        cutRelay("relay-1-0", 0);
+        cutRelay("relay-1-1", 1);
+        feed.tradeFor(1_000);
+        feed.runFor(50);
+        assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+        return subscribers;
     }
 
     private void startFeed(int tierCount) {

@@ -42,6 +42,8 @@ public final class FeedConnector implements AutoCloseable {
      */
     private static final int SILENCE_CONFIRMATION_COUNT = 20;
 
+    private static final int NO_PARTITION = -1;
+
     /** Receives the events of the active connection. */
     public interface Handler {
         /** Handles a message other than a status or a ping. */
@@ -157,6 +159,22 @@ public final class FeedConnector implements AutoCloseable {
         }
     }
 
+    /**
+     * Unless the connector is ready, makes one attempt at {@code server}, which is not in the list. That connection
+     * counts as ready while the server has {@code partition}, and is closed as soon as the server lacks it.
+     */
+    public void tryFallbackServer(Endpoint server, int partition) {
+        if (!ready && !closed && (candidate == null || !candidate.isFallback())) {
+            closeCandidate();
+            startAttempt(new Link(server, partition));
+        }
+    }
+
+    /** Returns whether the active connection is one of {@link #tryFallbackServer}. */
+    public boolean usesFallbackServer() {
+        return active != null && active.isFallback();
+    }
+
     void setReadEnabled(boolean enabled) {
         boolean resumes = enabled && !readEnabled;
         readEnabled = enabled;
@@ -194,8 +212,12 @@ public final class FeedConnector implements AutoCloseable {
                 && servers.get(nextServerIndex).equals(active.server)) {
             nextServerIndex = (nextServerIndex + 1) % servers.size();
         }
-        candidate = new Link(servers.get(nextServerIndex));
+        startAttempt(new Link(servers.get(nextServerIndex), NO_PARTITION));
         nextServerIndex = (nextServerIndex + 1) % servers.size();
+    }
+
+    private void startAttempt(Link link) {
+        candidate = link;
         attemptTimer.schedule(schedule.getTimeoutNs());
         fastRetryTimer.schedule(failover.getResponseTimeoutNs());
     }
@@ -277,6 +299,7 @@ public final class FeedConnector implements AutoCloseable {
     /** One connection: first the candidate, then possibly the active one. */
     private final class Link implements ConnectionHandler {
         private final Endpoint server;
+        private final int fallbackPartition;
         private final Connection connection;
         private final FeedPingDecoder pingDecoder = new FeedPingDecoder();
         private final FeedPongEncoder pongEncoder = new FeedPongEncoder();
@@ -288,8 +311,9 @@ public final class FeedConnector implements AutoCloseable {
         private boolean awaitsPong;
         private long resumeDeadlineNs;
 
-        Link(Endpoint server) {
+        Link(Endpoint server, int fallbackPartition) {
             this.server = server;
+            this.fallbackPartition = fallbackPartition;
             this.connection = loop.connect(server, CONNECTION_OPTIONS, credentials, this);
         }
 
@@ -331,6 +355,10 @@ public final class FeedConnector implements AutoCloseable {
             handler.onConnectionError(server, reason, message);
         }
 
+        private boolean isFallback() {
+            return fallbackPartition != NO_PARTITION;
+        }
+
         /** The server may have failed while reading was paused. A ping shows that sooner than missing heartbeats. */
         private void sendPing() {
             if (!awaitsPong) {
@@ -347,10 +375,16 @@ public final class FeedConnector implements AutoCloseable {
             hasLocalOutage = Booleans.decode(status.localOutage());
             serverReady = Booleans.decode(status.ready());
             decodePartitions(frame, status);
+            if (isFallback() && !missingPartitions.contains(fallbackPartition)) {
+                serverReady = true;
+                missingPartitions = PartitionSet.NONE;
+            }
             if (status.tradingDay() != tradingDay) {
                 connection.disconnect(
                         DisconnectReason.LOGIN_REJECTED,
                         "the server's trading day is " + status.tradingDay() + ", expected " + tradingDay);
+            } else if (isFallback() && !serverReady) {
+                connection.disconnect(DisconnectReason.CLOSED, "the server lacks partition " + fallbackPartition);
             } else if (this == candidate && isBetterThanActive()) {
                 activate();
             } else if (this == candidate) {

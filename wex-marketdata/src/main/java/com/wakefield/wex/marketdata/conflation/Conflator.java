@@ -46,6 +46,11 @@ public final class Conflator {
         listings.forEach(listing -> partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition()));
     }
 
+    /** Returns whether the listings assign {@code symbol} to {@code partition}. */
+    public boolean isListedInPartition(long symbol, int partition) {
+        return partitionsBySymbol.get(symbol) == partition;
+    }
+
     public BookTopics getTopics() {
         return topics;
     }

@@ -25,6 +25,7 @@ import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.Timer;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,9 +71,13 @@ public final class ParentLink {
     /** The topics whose subscription was sent in the current interval. */
     private final BitSet recentTopics = new BitSet();
 
+    /** The symbols of all partitions that the present parent has announced, if it is a sibling. */
+    private final LongArrayList siblingSymbols = new LongArrayList();
+
     private final Timer intervalTimer;
     private final SubscribeTopicEncoder subscribeEncoder = new SubscribeTopicEncoder();
     private boolean hasSymbolList;
+    private int siblingPartition;
 
     /**
      * Starts to connect. {@code readyListener} runs when the result of {@link #getMissingPartitions} may have changed.
@@ -116,9 +121,20 @@ public final class ParentLink {
         return connector.findServer();
     }
 
-    /** Replaces the parents to fail over to. */
+    /** Replaces the parents to fail over to. Call this after the conflator has the new listings. */
     public void setParents(List<Endpoint> parents) {
         connector.setServers(parents);
+        addSiblingTopics();
+    }
+
+    /** Unless the link is ready, makes one attempt to get its {@code partition} from a relay of the same tier. */
+    public void trySibling(Endpoint sibling, int partition) {
+        siblingPartition = partition;
+        connector.tryFallbackServer(sibling, partition);
+    }
+
+    public boolean usesSibling() {
+        return connector.usesFallbackServer();
     }
 
     /**
@@ -163,16 +179,36 @@ public final class ParentLink {
     private void onSymbolList(Frame frame) {
         SymbolListDecoder list = frame.decode(new SymbolListDecoder());
         for (int index = 0; index < frame.getPayloadLength(list) / Long.BYTES; index++) {
-            int topicIndex = conflator.findOrAddTopic(
-                    frame.getBuffer().getLong(frame.getPayloadOffset(list) + index * Long.BYTES, LITTLE_ENDIAN));
-            announcedTopics.set(topicIndex);
-            linkTopics.set(topicIndex);
-            if (topics.getRequestedDepth(topicIndex) > 0) {
-                updateSubscription(topicIndex);
+            long symbol = frame.getBuffer().getLong(frame.getPayloadOffset(list) + index * Long.BYTES, LITTLE_ENDIAN);
+            if (usesSibling()) {
+                siblingSymbols.addLong(symbol);
+            } else {
+                addTopic(conflator.findOrAddTopic(symbol));
             }
         }
+        addSiblingTopics();
         hasSymbolList |= Booleans.decode(list.complete());
         readyListener.run();
+    }
+
+    /** Skips the symbols of other partitions, because each book must come through one link only. */
+    private void addSiblingTopics() {
+        siblingSymbols.forEachOrderedLong(symbol -> {
+            if (conflator.isListedInPartition(symbol, siblingPartition)) {
+                int topicIndex = conflator.findOrAddTopic(symbol);
+                if (!announcedTopics.get(topicIndex)) {
+                    addTopic(topicIndex);
+                }
+            }
+        });
+    }
+
+    private void addTopic(int topicIndex) {
+        announcedTopics.set(topicIndex);
+        linkTopics.set(topicIndex);
+        if (topics.getRequestedDepth(topicIndex) > 0) {
+            updateSubscription(topicIndex);
+        }
     }
 
     private void onDifferences(Frame frame) {
@@ -187,6 +223,7 @@ public final class ParentLink {
         public void onActivate(Connection connection) {
             batch.awaitImages(linkTopics);
             announcedTopics.clear();
+            siblingSymbols.clear();
             dirtyTopics.clear();
             recentTopics.clear();
             connection.append(new OpenRelayLinkEncoder());
