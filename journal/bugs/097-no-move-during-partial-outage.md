@@ -15,5 +15,5 @@ none.
 **Test.** `PartialOutageTest`: `shouldLeaveARelayThatAlsoLacksTheFirstPartition` and
 `shouldUseTheRelayThatHasTheSubscribedPartitionIfEachLacksAnother`.
 
-**Cost.** A longer status message. Released client libraries still move only to a relay that has every partition. A relay has one parent, so
-it stays if its parents each lack another partition ([bug 338](338-each-relay-lacks-another-partition.md)).
+**Cost.** A longer status message. Released client libraries still move only to a relay that has every partition. A subscriber of both
+partitions had no relay to move to, which is [bug 338](338-each-relay-lacks-another-partition.md).
