@@ -17,7 +17,7 @@ released libraries and WebSocket clients as they were.
 A cycle of siblings would show old books as current. So a relay tells its siblings that it lacks each partition that it gets from a sibling, before it
 applies any book from there, and a link to a sibling closes at the first status that lacks its partition.
 
-**Test.** `PartialOutageTest.shouldKeepBothPartitionsCurrentIfEachRelayLacksAnother`, with one and two tiers. Four more tests there cover a sibling that loses
+**Test.** `PartialOutageTest.shouldKeepBothPartitionsCurrentIfEachRelayLacksAnother`, with one and two tiers. Five more tests there cover the status for siblings, a sibling that loses
 the partition too, a frozen sibling, the return to a publisher, and random cuts among three relays. All are simulated; the fix was not run on real processes.
 
 **Cost.** During such an outage those books take one more hop, and the sibling serves one more child. No message changed. A symbol that is listed

@@ -2,6 +2,9 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.link.ParentLink;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -15,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -88,6 +92,24 @@ class PartialOutageTest {
             feed.tradeFor(50);
             assertThat(subscribers).allMatch(VerifyingSubscriber::isEveryBookStale);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"relay-1-1, true", "relay-2-0, false"})
+    void shouldOfferAPartitionFromASiblingToChildrenButNotToSiblings(String clientName, boolean expectedMissing) {
+        startWithLinksBetweenSiblings(2);
+
+        FeedConnector probe = new FeedConnector(
+                feed.simulation.startProcess("probe").getLoop(),
+                List.of(feed.getConfig("relay-1-0").getEndpoint(Service.FEED)),
+                feed.cluster.getNodeCredentials(feed.getConfig(clientName)),
+                feed.cluster.tradingDay(),
+                ParentLink.FAILOVER,
+                (connection, frame) -> {});
+        feed.waitUntil(probe::isResponsive);
+
+        assertThat(probe.getMissingPartitions().contains(0)).isEqualTo(expectedMissing);
+        assertThat(probe.getMissingPartitions().contains(1)).isFalse();
     }
 
     @Test
