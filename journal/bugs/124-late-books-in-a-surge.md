@@ -88,3 +88,12 @@ The printed cases were of healthy subscribers early in the ramp, 201 and 335 ms 
 event, without a stale mark. In an undecided case, pauses of the reading thread cover the excess, but need not cover the first two seconds.
 **This is not diagnosed.** A backlog of that thread in the generator and a delay in the relays both fit. Release fbfc45e has no such check, so it is also not known
 whether its lower staleness means a regression. No test reproduces it.
+
+Two 12-second surges with 2,500 subscribers on four CPUs, without pinning, at 60,000 and 30,000 messages/s, did not reproduce it. Both checked clean, and the
+longest staleness was 643 and 352 ms. They show two things:
+
+- **The total of pauses is no evidence of a late reader.** It was 614 and 1,000 ms over three threads, and every pause ended before the first order, while the subscribers
+  connected and the generator ran its full collection. Such a pause still counts for each book's first update, so it can make a violation undecided.
+- **Cold subscriber code is an unlikely cause.** The healthy group's thread read up to 88,000 books/s without a pause or warm-up. Its subscriptions allow 150,000/s at any order rate.
+
+The generator's pinning and warm-up are as in fbfc45e. Contention on the shared CPUs of a pinned cluster, and a delay in the publishers or relays at the full rate, remain untested.
