@@ -19,7 +19,8 @@ Only a second process on the gateway's host, on a path that the firewall spares,
 **Attempt.** With a wait of 25 ms after a closed link, the expected failure passed, and both tests of a reset link canceled a connected member's order.
 
 **Test.** `GracePeriodTest.shouldKeepTheOrdersWhenTheGatewayPausesDuringAFailover`,
-`shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset`, `shouldKeepTheOrdersWhileAFirewallBrieflyRejectsAllLinksOfTheGateway`. `shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayExits` is an expected failure.
+`shouldKeepTheOrdersWhileTheGatewayReplacesALinkThatWasReset`, `shouldKeepTheOrdersWhileAFirewallBrieflyRejectsAllLinksOfTheGateway`,
+`shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayDrainsAndExits`. `shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayExits` is an expected failure.
 
 **Cost.** In those cases, a shorter period ends late. The 3 s cannot be shortened. To a new primary, a gateway that has not connected looks the same whether it has
 exited or is paused with its members connected, and a paused one is promised 3 s. Nor can the wait be limited to that gateway's own sessions: it may have

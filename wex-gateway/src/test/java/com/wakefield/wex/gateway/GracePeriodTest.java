@@ -11,6 +11,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
@@ -21,6 +22,7 @@ import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
 import java.util.stream.Stream;
@@ -223,6 +225,21 @@ class GracePeriodTest {
 
         assertThat(member.getConnection().isOpen()).isTrue();
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayDrainsAndExits() {
+        enterOrder(20);
+        exchange.runForMs(4_000);
+        SimulatedProcess process = exchange.getProcess(exchange.getGateway(0));
+        ManagedNode gateway = exchange.getNode(exchange.getGateway(0));
+
+        process.execute(gateway::startDrain);
+        exchange.waitUntil(gateway::isDrained);
+        process.crash();
+        exchange.runForMs(75);
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
     }
 
     @Test

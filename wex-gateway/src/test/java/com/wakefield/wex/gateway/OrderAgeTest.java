@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import org.junit.jupiter.api.AutoClose;
@@ -83,6 +85,28 @@ class OrderAgeTest {
         member.getConnection().close();
         exchange.runForMs(10);
         assertThat(loop.getMaxSleepNs()).isGreaterThan(MILLISECONDS.toNanos(1));
+    }
+
+    @Test
+    @ExpectedFailure(bug = 359, message = "an order that waited for 15 ms")
+    void shouldRefuseAnOrderThatWaitedJustAfterItsLinkBecameFast() {
+        SimulatedLink link = exchange.getLink(exchange.getGateway(0), exchange.getPrimary(0));
+        link.setLatencyNs(MILLISECONDS.toNanos(15));
+        exchange.runForMs(5_000);
+        member.enterOrder(ACME);
+        exchange.runForMs(100);
+        link.setLatencyNs(0);
+
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+        primary.pause();
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(15);
+        primary.resume();
+
+        ReportDecoder answer = member.waitForAnswer(orderId);
+        assertThat(answer.reportType())
+                .as("an order that waited for 15 ms, with queuedUs %d", answer.queuedUs())
+                .isEqualTo(BUSY);
     }
 
     @Test
