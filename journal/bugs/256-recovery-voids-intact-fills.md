@@ -23,3 +23,6 @@ each report would not help: a backup reports too, and one stalled disk must not 
 member's notice comes from the kept journal, so both are true whichever position is confirmed. The positions of all running gateways and publishers
 count. Those of a FIX shard do not, since a report's number names no journal position; nor does a checkpoint that no replica has verified (bug 119). A gateway's position
 can lack the reports that arrived after its last acknowledgement.
+
+After a restore, the proposal likewise voids the intact entries that the set saved since ([bug 352](352-recovery-voids-fills-after-a-restore.md)). Those reports have the numbers of the lost ones, so a notice, which names one last
+valid number, cannot void the lost ones and keep the later ones.

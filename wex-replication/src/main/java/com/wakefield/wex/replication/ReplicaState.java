@@ -116,7 +116,9 @@ final class ReplicaState implements AutoCloseable {
     void recordKnownCopy(int replicaIndex) {
         if (!isKnownCopy(replicaIndex)) {
             knownCopyBits |= 1L << replicaIndex;
-            store();
+            // A sync would delay this replica's next vote on a slow disk.
+            long[] values = getFileValues();
+            worker.execute(() -> file.write(values));
         }
     }
 
