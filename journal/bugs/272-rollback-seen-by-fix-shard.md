@@ -13,7 +13,7 @@ that was ahead of the journal, because the files of a copy of the cluster have t
 **Fix.** It sends that position to the primary, which halts the set if it lacks the report too. A position from before a recovery never halts it.
 
 Content cannot tell the publisher's two cases apart, but the files' origin can. A checkpoint stores its directory's ID: a hash of the host name, and of the path, inode and status change time of
-an empty file. No copy of files preserves that time. If the ID matches, the publisher tells all three replicas that it has seen the checkpoint's entry, as a running one does. Otherwise it only compares and rebuilds.
+an empty file. No copy of files preserves that time. If the ID matches, the publisher tells all three replicas that it has seen the checkpoint's entry, as a running one does, and keeps the checkpoint until a recovery. Otherwise it only compares and rebuilds.
 
 **Test.** `PartitionRollbackTest`, `RollbackScenarioTest.shouldHaltWhenARestartedPublishersCheckpointHasLostEntries` and `FileSystemDiskTest`. `ForeignCheckpointTest` requires that a copy's checkpoint claims nothing.
 

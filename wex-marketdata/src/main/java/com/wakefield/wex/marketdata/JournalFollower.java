@@ -9,6 +9,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
@@ -268,6 +269,13 @@ final class JournalFollower {
     }
 
     private void rejectStart() {
+        // The set halts unless a recovery has voided the entry, and until then the checkpoint is the only evidence.
+        if (earlierSeenEntry.epoch() > 0
+                && Recoveries.getRecoveryNumber(highestEpoch)
+                        <= Recoveries.getRecoveryNumber(earlierSeenEntry.epoch())) {
+            dropSource();
+            return;
+        }
         close();
         onStartMismatch.run();
     }
