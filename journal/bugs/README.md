@@ -266,7 +266,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [335](335-removed-partition-failed-publisher.md) | fixed | A day with fewer partitions cuts off the reader of a failed publisher |
 | [336](336-full-read-ages-next-order.md) | fixed | After a read of exactly 4,096 bytes, the next order gets BUSY |
 | [337](337-member-setting-reaches-fix-link.md) | fixed | A member's new default cancels the orders of a connected FIX session |
-| [338](338-each-relay-lacks-another-partition.md) | open | A subscriber stays stale in one partition if each relay lacks another |
+| [338](338-each-relay-lacks-another-partition.md) | fixed | A subscriber stays stale in one partition if each relay lacks another |
 | [339](339-paused-gateway-rejects-resume-position.md) | fixed | A gateway that was paused during `add-member` terminates a drop copy |
 | [340](340-paused-gateway-refuses-new-password.md) | fixed | A gateway that was paused during `rotate-credential` terminates a session |
 | [341](341-late-shard-misses-rollback.md) | open | A FIX shard that returns late misses a rollback |
@@ -285,5 +285,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [354](354-relisted-after-end-of-day.md) | fixed | A symbol that is listed again after the end of the day gets its old last price |
 | [355](355-publisher-without-the-ended-day.md) | open | A publisher without the ended day's directory never serves its ITCH session |
 | [356](356-copy-without-its-own-id.md) | open | The directory ID does not reveal every copy of the cluster |
-| [357](357-removed-partition-without-publishers.md) | open | Removing a partition whose publishers are down leaves its ITCH session without an end |
+| [357](357-removed-partition-without-publishers.md) | fixed | Removing a partition whose publishers are down leaves its ITCH session without an end |
 | [358](358-owner-rejected-in-an-outage.md) | fixed | In an outage, a replaced host's login ends the session's owner |
+| [359](359-stale-path-delay.md) | open | An order is accepted after about 20 ms with a small `queuedUs` |
