@@ -342,8 +342,8 @@ connection, and must still get the same events and End of Session. That change i
 
 ## Seventh review
 
-This covers the changes to existing tests, checks and promises between cf62540 and 0b4eb4f. All verdicts are model-labelled. Those marked
-"Run" come from tests or scripts on 60681d5, and the others from reading. No bug was planted.
+This covers the changes to existing tests, checks and promises between cf62540 and ba67e7c. All verdicts are model-labelled. Those marked
+"Run" come from tests or scripts on 60681d5, and the others from reading. No bug was planted, and for the later fixes only tests and documents were read.
 
 | Change | Verdict |
 |---|---|
@@ -351,7 +351,8 @@ This covers the changes to existing tests, checks and promises between cf62540 a
 | `ChaosIT` accepts `INCONCLUSIVE` | As strict as on cf62540. Weaker than fbfc45e, which failed on a book that was late during a pause of the subscribers |
 | `ArchiveLinkTest` refuses another directory's link instead of the replica's own | As strict: the old form asserted bug 322 |
 | One case each of `ArchiveFaultTest` and `RecoveryEvidenceTest` also deletes the records of earlier journals | As strict: the old setups needed bug 318, and the assertions are unchanged. Run: both pass |
-| The expected failures of bugs 13, 21, 22, 86, 122, 272, 284 and 315 became passing tests | As strict. That of bug 86 has 3,000 replaces instead of 1,300 |
+| Expected failures of bugs 13, 21, 22, 86, 122, 272, 284, 315, 338 and 357 became passing tests | As strict. That of bug 86 has 3,000 replaces instead of 1,300, and one of bug 13 needs the operator's new marker file |
+| `SideMassCancelTest` expects two more pending requests, and counts only cancels against its limit | As strict: the others are the new digest markers |
 | The ITCH reader of `NextDayDeliveryIT` retries a refused connection | As strict: it must get the same events and End of Session |
 | `FixIT` stops a process group; `ForeignCheckpointTest` counts every claim; `WorkerFenceTest` has a timeout | Stricter |
 | A case of `RestartedShardTest` hides the loss with a failover; a gap test of `SessionProtocolTest` waits 1 ms after its Logon | As strict: the first setup needed bug 353, and the second depended on the clock's millisecond. The assertions are unchanged, also in the cases that moved to `HeldCancelTest` |
@@ -366,24 +367,27 @@ The arguments in [bugs](bugs/README.md) that no further fix exists:
 |---|---|---|
 | 2, 16 | Nothing runs in a frozen container; a rejecting firewall looks like an exit | Both hold |
 | 6 | Only the sender can shed the excess | Holds, and a fixed limit there failed. One that adapts to the round trip is left to try |
-| 8 | Counting the wait for a sync refuses orders of a healthy shard | Holds for the refusal. Reporting the whole wait in `QueuedMicros` is left to try |
-| 13 | The remaining histories leave the same data | Holds for three of the four rows. The operator who discards the journals could leave a marker, which would end the false busy. That, and the digest of a mass cancel with a Side, are left to try |
+| 8 | Counting the wait for a sync refuses orders of a healthy shard, and reporting it fails the released `wex check` | Holds as a trade-off |
+| 13 | The remaining histories leave the same data | Did not hold for two cases, which are now fixed. Holds for the others, except a session over its memory share, which has a fix left to try |
 | 14, 62 | The backups receive the same bytes with and without the refusal | Holds for a gateway that is cut off from every node, so for bug 62. Storing the mark like a held login is left to try for bug 14 |
 | 18, 21 | Several attempts failed | Real attempts, not proofs |
 | 75 | A rejecting firewall looks like a killed gateway | Holds, and an attempt with 25 ms failed |
 | 122 | A partition without gateways must cancel on time | A trade-off, not a proof: no order can trade then. Postponing the cancel until a gateway connects is left to try |
 | 256 | One journal cannot show whether its tail was saved | Holds |
 | 334 | A bare mount point looks like a plain directory | Holds at the first use. Hard links on one file system, and copying the hidden segments after the mount, are left to try |
-| 338, 341, 342, 347, 355, 357 | None | Each file names a fix that was not attempted. Bug 341 skips fills, and bug 347 leaves orders open |
+| 338 | Sibling relays cannot form a cycle | Holds as stated: a relay never offers a partition that it gets from a sibling. The fix ran only in simulation |
+| 341, 342, 347, 355, 359 | None | Each file names a fix that was not attempted. Bug 341 skips fills, and bug 347 leaves orders open |
 | 344 | A restored machine looks like a lagging one | Holds for an image of the machine. A position in `D/started` is left to try |
 | 356 | A cloned machine looks like a rollback | Holds. Distrusting the files of an earlier release is left to try |
 
 The fix of bug 272 does not bring back bug 119. Run: both reproductions of bug 119 pass on real processes, as do `ForeignCheckpointTest` and `RollbackScenarioTest`.
 A copy that ran under the same host name and path does halt the partition, which is bug 356.
 
-What remained of bugs 284, 333 and 348 now has expected failures, under bugs 355, 357, 356 and 13. These defects have none:
+What remained of bugs 284, 333 and 348 now has expected failures, under bugs 355, 356 and 13. These defects have none:
 
 - In a surge, books were over 2 s old without a stale mark (bug 124). That is not diagnosed, and may be a regression.
 - Up to 100 or 1% of the orders can be 255 ms late in a clean check (bug 22, marked as fixed). Release fbfc45e passed them all.
-- If the operator keeps what a restored partition has traded, the notices do not name the lost reports (bug 352, marked as fixed).
+- If the operator keeps what a restored partition has traded, the notices do not name the lost reports (bug 352, whose rest is part of bug 256).
+- An unchanged repeat of `next-day` still removes a partition without ending its ITCH session, and only warns (bug 357, marked as fixed).
+- Without the operator's marker file, a repeated FIX order can still get a false busy (bug 13).
 - A member that was absent at `next-day` gets that day's reports only from an operator (bug 324, marked as fixed). That is the released contract.
