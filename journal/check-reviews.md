@@ -391,3 +391,10 @@ What remained of bugs 284, 333 and 348 now has expected failures, under bugs 355
 - An unchanged repeat of `next-day` still removes a partition without ending its ITCH session, and only warns (bug 357, marked as fixed).
 - Without the operator's marker file, a repeated FIX order can still get a false busy (bug 13).
 - A member that was absent at `next-day` gets that day's reports only from an operator (bug 324, marked as fixed). That is the released contract.
+
+## A failing seed
+
+On ba67e7c, seed 66199 is the only one of seeds 1 to 100,000 that fails: "replica-0-0 recovered without the entries saved up to position 203".
+Its trace suggests a wrong check, not a loss. That replica resumed from a clean stop with an unsaved tail from position 36 to 203, which the next
+primary removed. `PartitionMonitor` requires such a replica's whole journal, where it should require the saved part. The check is unchanged, and
+this reading is not reviewed.
