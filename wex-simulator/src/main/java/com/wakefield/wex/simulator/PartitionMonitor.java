@@ -114,6 +114,24 @@ final class PartitionMonitor {
         }
     }
 
+    /**
+     * Returns the position of the first entry of {@code replica}, from {@code startPosition} on, that the saved journal
+     * lacks, or {@code endPosition} if no such entry can be read before it.
+     */
+    private long findFirstUnsavedPosition(ClusterNode replica, long startPosition, long endPosition) {
+        try (SegmentFiles files = new SegmentFiles(replica.getDisk(), LogKind.JOURNAL, logSizes)) {
+            long position = startPosition;
+            while (position < endPosition && entries.load(files, position, endPosition) > 0) {
+                LogRecord entry = entries.getRecord(0);
+                if (!savedJournal.contains(new JournalEnd(entry.getEpoch(), entry.getEndPosition()))) {
+                    return position;
+                }
+                position = entry.getEndPosition();
+            }
+            return endPosition;
+        }
+    }
+
     /** The checks of one replica process. */
     private final class ReplicaCheck implements Runnable {
         private final SimulatedProcess process;
@@ -145,9 +163,8 @@ final class PartitionMonitor {
                 if (role == ReplicaRole.RECOVERING && !wasRecovering) {
                     finalPositionsByName.put(name, replica.getEndPosition());
                 } else if (role != ReplicaRole.RECOVERING && finalPositionsByName.containsKey(name)) {
-                    // A replica that resumes may lag as a paused one does, but must have all that it had.
                     if (replica.hasResumed()) {
-                        savedPositionAtStart = Math.min(savedPositionAtStart, finalPositionsByName.get(name));
+                        checkResumption(finalPositionsByName.get(name));
                     }
                     finalPositionsByName.remove(name);
                 }
@@ -171,6 +188,22 @@ final class PartitionMonitor {
 
         private boolean hasDurableVote(ClusterNode voter) {
             return voter.isDamaged() || ValueFile.read(voter.getDisk().createDurableView(), "epoch", 1)[0] >= epoch;
+        }
+
+        /**
+         * A replica that resumes may lag as a paused one does, but must have all that it had. A primary may later
+         * remove its unsaved tail, so only the entries that it shares with the saved journal stay required.
+         */
+        private void checkResumption(long finalPosition) {
+            if (replica.getEndPosition() < finalPosition) {
+                throw new AssertionError(name + " resumed without the entries up to position " + finalPosition);
+            }
+            ClusterNode node = replicas.stream()
+                    .filter(candidate -> candidate.getName().equals(name))
+                    .findFirst()
+                    .orElseThrow();
+            savedPositionAtStart =
+                    Math.min(savedPositionAtStart, findFirstUnsavedPosition(node, appliedPosition, finalPosition));
         }
 
         private void checkRecovery() {
