@@ -150,7 +150,8 @@ final class InputWindow {
         batchStartNs = loop.getNowNs();
         primary.getConnection()
                 .append(timeEncoder)
-                .expectedArrivalNs(primary.getProber().computeArrivalNs(batchStartNs));
+                .expectedArrivalNs(primary.getProber().computeArrivalNs(batchStartNs))
+                .pathDelayNs(primary.getProber().getPathDelayNs());
         primary.getProber().requestProbe();
     }
 

@@ -13,6 +13,7 @@ import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +89,6 @@ class OrderAgeTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 359, message = "an order that waited for 15 ms")
     void shouldRefuseAnOrderThatWaitedJustAfterItsLinkBecameFast() {
         SimulatedLink link = exchange.getLink(exchange.getGateway(0), exchange.getPrimary(0));
         link.setLatencyNs(MILLISECONDS.toNanos(15));
@@ -107,6 +107,44 @@ class OrderAgeTest {
         assertThat(answer.reportType())
                 .as("an order that waited for 15 ms, with queuedUs %d", answer.queuedUs())
                 .isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldRefuseAnOrderThatWaitedInAForwarderJustAfterItsLinkBecameFast() {
+        NodeConfig gateway = exchange.getGateway(0);
+        NodeConfig forwarder = exchange.getBackups(0).get(0);
+        for (NodeConfig replica :
+                List.of(exchange.getPrimary(0), exchange.getBackups(0).get(1))) {
+            exchange.getLink(gateway, replica).setBlocked(true);
+            exchange.getLink(replica, gateway).setBlocked(true);
+        }
+        exchange.getLink(gateway, forwarder).setLatencyNs(MILLISECONDS.toNanos(15));
+        exchange.runForMs(5_000);
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(ACCEPTED);
+        exchange.runForMs(100);
+        exchange.getLink(gateway, forwarder).setLatencyNs(0);
+
+        exchange.getProcess(forwarder).pause();
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(15);
+        exchange.getProcess(forwarder).resume();
+
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldAcceptAnOrderThatWasSentAtTheEndOfAPauseOfThePrimary() {
+        member.enterOrder(ACME);
+        exchange.runForMs(100);
+
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+        primary.pause();
+        exchange.runForMs(14);
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(1);
+        primary.resume();
+
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(ACCEPTED);
     }
 
     @Test

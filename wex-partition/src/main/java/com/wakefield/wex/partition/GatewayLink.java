@@ -85,7 +85,7 @@ final class GatewayLink {
         switch (frame.getType()) {
             case OrderInputDecoder.TEMPLATE_ID -> {
                 activeUntilNs = loop.getNowNs() + ACTIVITY_TIMEOUT_NS;
-                inputReceiver.onOrderInput(frame);
+                inputReceiver.onOrderInput(frame, connection.getArrivalNs());
             }
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
 

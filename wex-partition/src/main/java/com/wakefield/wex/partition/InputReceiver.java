@@ -41,6 +41,8 @@ final class InputReceiver {
     private long epoch;
     private long nextLinkSequence;
     private long expectedArrivalNs = Long.MAX_VALUE;
+    private long pathDelayNs;
+    private long forwarderQueuedNs;
     private boolean refusesOrders;
 
     InputReceiver(
@@ -73,16 +75,20 @@ final class InputReceiver {
 
     void onInputTime(InputTimeDecoder time) {
         expectedArrivalNs = time.expectedArrivalNs();
+        pathDelayNs = time.pathDelayNs();
+        forwarderQueuedNs = time.maxQueuedNs();
         // The time of the read does not show a pause of this process since then.
         refusesOrders = stallDetector.refusesOrders(loop.refreshTime());
     }
 
     /** Adds the time for which the input was delayed on its way here, and marks an order that is too old to trade. */
-    void onOrderInput(Frame input) {
+    void onOrderInput(Frame input, long socketArrivalNs) {
         boolean isOrder = !Requests.isCancel(
                 Requests.checkFormat(input.decode(orderDecoder).request()).action());
         checkInput(input, orderDecoder.session(), input.getPayloadLength(orderDecoder));
-        long delayNs = loop.getNowNs() - Math.min(loop.getNowNs(), expectedArrivalNs);
+        // The path can be faster than its estimate, so the sockets' wait counts too, back to when the input was sent.
+        long earliestArrivalNs = Math.max(socketArrivalNs - forwarderQueuedNs, expectedArrivalNs - pathDelayNs);
+        long delayNs = loop.getNowNs() - Math.min(loop.getNowNs(), Math.min(expectedArrivalNs, earliestArrivalNs));
         int queuedUs = Requests.toQueuedUs(MICROSECONDS.toNanos(orderDecoder.queuedUs()) + delayNs);
         orderBuffer.putBytes(0, input.getBuffer(), input.getOffset(), Requests.INPUT_FRAME_LENGTH);
         orderEncoder

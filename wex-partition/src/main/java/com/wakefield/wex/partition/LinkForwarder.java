@@ -9,9 +9,12 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
+import com.wakefield.wex.protocol.codec.InputTimeDecoder;
+import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -19,6 +22,8 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Timer;
 import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Connects a gateway to a replica that it cannot reach itself. Messages pass in both directions, so the target serves
@@ -37,6 +42,11 @@ final class LinkForwarder implements ConnectionHandler {
     private final EventLoop loop;
     private final LinkProbeReplyDecoder replyDecoder = new LinkProbeReplyDecoder();
     private final LinkProbeReplyEncoder replyEncoder = new LinkProbeReplyEncoder();
+    private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
+    private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
+    private final UnsafeBuffer timeFrame = Frame.allocate(timeEncoder);
+    private long earlierQueuedNs;
+    private long timedArrivalNs = Long.MIN_VALUE;
     private long probeArrivalNs;
     private long probeWaitNs;
 
@@ -49,6 +59,7 @@ final class LinkForwarder implements ConnectionHandler {
         }
         this.loop = loop;
         this.gateway = gateway;
+        timeEncoder.expectedArrivalNs(Long.MAX_VALUE);
         this.pollTimer = loop.createTimer(this::updateReadInterest);
         this.target = loop.connect(
                 replicas.get(request.replicaIndex()).getEndpoint(Service.LINK),
@@ -58,18 +69,23 @@ final class LinkForwarder implements ConnectionHandler {
     }
 
     void forwardToTarget(Frame frame) {
-        boolean isProbe = frame.getType() == LinkProbeDecoder.TEMPLATE_ID;
-        if (isProbe) {
-            probeArrivalNs = gateway.getArrivalNs();
+        if (frame.getType() == InputTimeDecoder.TEMPLATE_ID) {
+            InputTimeDecoder time = frame.decode(timeDecoder);
+            timeEncoder.expectedArrivalNs(time.expectedArrivalNs()).pathDelayNs(time.pathDelayNs());
+            earlierQueuedNs = time.maxQueuedNs();
+            appendInputTime();
+        } else {
+            // The inputs of one InputTime can arrive in several reads, each with its own wait.
+            if (frame.getType() == OrderInputDecoder.TEMPLATE_ID && timedArrivalNs != gateway.getArrivalNs()) {
+                appendInputTime();
+            }
+            appendToTarget(frame.getBuffer(), frame.getOffset(), frame.getLength());
         }
-        if (target.isOpen()) {
-            target.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
-            if (isProbe) {
+        if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID) {
+            probeArrivalNs = gateway.getArrivalNs();
+            if (target.isOpen()) {
                 flushProbe();
             }
-        } else {
-            int offset = earlyFrames.claim(frame.getLength());
-            earlyFrames.getBuffer().putBytes(offset, frame.getBuffer(), frame.getOffset(), frame.getLength());
         }
         updateReadInterest();
     }
@@ -99,6 +115,22 @@ final class LinkForwarder implements ConnectionHandler {
     @Override
     public void onClose(Connection connection, DisconnectReason reason, String message) {
         gateway.disconnect(DisconnectReason.CLOSED, "cannot forward: " + message);
+    }
+
+    /** Adds the wait of the current read, which an outdated path delay would otherwise hide from the primary. */
+    private void appendInputTime() {
+        timedArrivalNs = gateway.getArrivalNs();
+        timeEncoder.maxQueuedNs(earlierQueuedNs + loop.refreshTime() - timedArrivalNs);
+        appendToTarget(timeFrame, 0, timeFrame.capacity());
+    }
+
+    private void appendToTarget(DirectBuffer frame, int offset, int length) {
+        if (target.isOpen()) {
+            target.appendFrames(frame, offset, length);
+        } else {
+            int earlyOffset = earlyFrames.claim(length);
+            earlyFrames.getBuffer().putBytes(earlyOffset, frame, offset, length);
+        }
     }
 
     private void flushProbe() {

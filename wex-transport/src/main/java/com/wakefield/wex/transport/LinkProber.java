@@ -124,9 +124,13 @@ public final class LinkProber {
 
     /** Returns the time on the peer's clock by which a message sent at {@code sendNs} arrives if it does not queue. */
     public long computeArrivalNs(long sendNs) {
+        return sendNs + clockOffsetNs + getPathDelayNs();
+    }
+
+    /** Returns the part of {@link #computeArrivalNs} that is estimated from past probes, and so can be too high. */
+    public long getPathDelayNs() {
         // Each estimate can be too high: one by a slow way back, the other by this process's delay in reading replies.
-        long pathDelayNs = Math.min(estimator.getPathDelayNs(), outboundEstimator.getPathDelayNs());
-        return sendNs + clockOffsetNs + (isStarting() ? 0 : pathDelayNs);
+        return isStarting() ? 0 : Math.min(estimator.getPathDelayNs(), outboundEstimator.getPathDelayNs());
     }
 
     /** Sends a probe soon, which shows whether all that was sent before it has arrived. */
