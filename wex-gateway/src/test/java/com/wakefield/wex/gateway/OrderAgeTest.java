@@ -14,6 +14,7 @@ import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +146,35 @@ class OrderAgeTest {
         primary.resume();
 
         assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 359, message = "an order that waited for 15 ms")
+    void shouldRefuseAnOrderWhoseGatewayPausedBeforeItsWriteJustAfterItsLinkBecameFast() {
+        SimulatedLink link = exchange.getLink(exchange.getGateway(0), exchange.getPrimary(0));
+        link.setLatencyNs(MILLISECONDS.toNanos(15));
+        exchange.runForMs(5_000);
+        member.enterOrder(ACME);
+        exchange.runForMs(100);
+        link.setLatencyNs(0);
+
+        // Agents run between an iteration's reads and its writes.
+        SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
+        gateway.pause();
+        long orderId = member.sendOrder(ACME);
+        exchange.runForMs(1);
+        AtomicBoolean hasPaused = new AtomicBoolean();
+        gateway.getLoop().addAgent(nowNs -> {
+            if (!hasPaused.getAndSet(true)) {
+                gateway.chargeCpuTime(MILLISECONDS.toNanos(15));
+            }
+            return 0;
+        });
+        gateway.resume();
+
+        assertThat(member.waitForAnswer(orderId).reportType())
+                .as("an order that waited for 15 ms")
+                .isEqualTo(BUSY);
     }
 
     @Test
