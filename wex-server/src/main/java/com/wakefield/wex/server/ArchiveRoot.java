@@ -22,6 +22,9 @@ import java.util.UUID;
 record ArchiveRoot(Path path, Path nodeDirectory, Path recordFile) {
     static final String MARKER_FILE_NAME = "wex-archive";
 
+    /** Marks a root that was no mount point at its first use. The operator deletes it if no volume will follow. */
+    static final String UNCONFIRMED_FILE_NAME = "wex-archive-unconfirmed";
+
     static Optional<ArchiveRoot> findForNode(ClusterDirectory directory, NodeConfig node) {
         return directory
                 .clusterFile()
@@ -40,11 +43,18 @@ record ArchiveRoot(Path path, Path nodeDirectory, Path recordFile) {
     void requireMounted() throws IOException {
         Path marker = path.resolve(MARKER_FILE_NAME);
         if (!Files.exists(recordFile)) {
+            if (!Files.exists(marker) && !(Files.exists(path) && FileSystemDisk.isMountPoint(path.toRealPath()))) {
+                createFile(path.resolve(UNCONFIRMED_FILE_NAME));
+            }
             createFile(marker);
             createFile(recordFile);
         } else if (!Files.exists(marker)) {
             throw new IOException(marker + " is missing; mount the archive, or create that file if the volume is new");
         }
+    }
+
+    boolean isUnconfirmed() {
+        return Files.exists(path.resolve(UNCONFIRMED_FILE_NAME));
     }
 
     private static void createFile(Path file) {

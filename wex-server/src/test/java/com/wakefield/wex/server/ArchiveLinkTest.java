@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +106,6 @@ class ArchiveLinkTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 334, message = "is not a directory; mount the archive")
     void shouldStartAfterTheVolumeIsMountedOverARootThatWasBareAtItsFirstUse() throws IOException {
         Files.createDirectory(parent);
         ArchiveLink link = new ArchiveLink(dataDirectory, createRoot(parent));
@@ -118,6 +116,40 @@ class ArchiveLinkTest {
 
         assertThatCode(new ArchiveLink(dataDirectory, createRoot(parent))::attachArchive)
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void shouldNotStartWithoutAHiddenArchiveIfASegmentHasNoCopy() throws IOException {
+        attachArchive();
+        Files.createFile(dataDirectory.resolve("journal-0000000000000000.log.zst.copy"));
+        Files.createFile(dataDirectory.resolve("journal-0000000008000000.log"));
+
+        Files.move(parent, parent.resolveSibling("hidden"));
+
+        assertThatThrownBy(this::attachArchive).hasMessageContaining("is not a directory; mount the archive");
+    }
+
+    @Test
+    void shouldKeepCopiesUntilTheOperatorConfirmsTheRoot() throws IOException {
+        attachArchive();
+        assertThat(dataDirectory.resolve("archive-unconfirmed")).exists();
+
+        Files.delete(parent.resolve(ArchiveRoot.UNCONFIRMED_FILE_NAME));
+        attachArchive();
+
+        assertThat(dataDirectory.resolve("archive-unconfirmed")).doesNotExist();
+    }
+
+    @Test
+    void shouldKeepCopiesWhileTheirArchiveIsHiddenByAConfirmedVolume() throws IOException {
+        attachArchive();
+        Files.move(parent, parent.resolveSibling("hidden"));
+        Files.createFile(Files.createDirectory(parent).resolve(ArchiveRoot.MARKER_FILE_NAME));
+
+        assertThatThrownBy(new ArchiveLink(dataDirectory, createRoot(parent))::prepareArchive)
+                .hasMessageContaining("mount the archive");
+
+        assertThat(dataDirectory.resolve("archive-unconfirmed")).exists();
     }
 
     private Path attachArchive() throws IOException {

@@ -77,13 +77,22 @@ public final class ArchiveLocation {
 
     /** Records whether {@code disk} has an archive with an owner file, for {@link #requireMounted}. */
     public static void recordUse(Disk disk, boolean used) {
-        if (disk.exists(USED_MARKER_NAME) == used) {
+        setMarker(disk, USED_MARKER_NAME, used);
+    }
+
+    /** Records whether the replica on {@code disk} keeps {@link ArchiveCopies}. */
+    public static void recordUnconfirmed(Disk disk, boolean unconfirmed) {
+        setMarker(disk, ArchiveCopies.MARKER_NAME, unconfirmed);
+    }
+
+    private static void setMarker(Disk disk, String name, boolean exists) {
+        if (disk.exists(name) == exists) {
             return;
         }
-        if (used) {
-            disk.open(USED_MARKER_NAME).close();
+        if (exists) {
+            disk.open(name).close();
         } else {
-            disk.delete(USED_MARKER_NAME);
+            disk.delete(name);
         }
         disk.syncDirectory();
     }

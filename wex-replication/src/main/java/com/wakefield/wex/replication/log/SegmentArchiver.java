@@ -23,6 +23,7 @@ public final class SegmentArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
     private final SegmentDirectory directory;
+    private final ArchiveCopies copies;
     private final LogSizes sizes;
     private final Worker worker;
     private final BackgroundFailures failures;
@@ -32,6 +33,7 @@ public final class SegmentArchiver {
 
     SegmentArchiver(SegmentDirectory directory, LogSizes sizes, Worker worker, BackgroundFailures failures) {
         this.directory = directory;
+        this.copies = new ArchiveCopies(directory);
         this.sizes = sizes;
         this.worker = worker;
         this.failures = failures;
@@ -72,12 +74,11 @@ public final class SegmentArchiver {
     /** Moves the first compressed segment that starts before {@code limitPosition}. Returns whether it moved one. */
     private boolean moveSegment(long limitPosition) {
         ArchiveLocation.requireMounted(directory.getDisk());
-
         Optional<Disk> archive = directory.findArchive();
         if (archive.isEmpty()) {
-
             return false;
         }
+        copies.deleteUnlessRequired();
         long segmentPosition = directory
                 .listCompressedSegments(directory.getDisk())
                 .findFirst()
@@ -110,7 +111,7 @@ public final class SegmentArchiver {
             directory.getDisk().delete(directory.getVoidMarkerName(segmentPosition));
             directory.getDisk().syncDirectory();
         }
-        directory.getDisk().delete(name);
+        copies.releaseSegment(segmentPosition);
         LOG.debug("moved {} to the archive", name);
     }
 

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
     private static final String RAW_SUFFIX = ".log";
-    private static final String COMPRESSED_SUFFIX = ".log.zst";
+    static final String COMPRESSED_SUFFIX = ".log.zst";
     private static final Pattern SEGMENT_NAME = Pattern.compile("([a-z]+)-([0-9a-f]{16})(.*)");
 
     private final Disk disk;
@@ -223,16 +223,19 @@ final class SegmentDirectory {
     /** Opens the compressed form of a segment, or returns null if no file with an intact index exists. */
     @Nullable
     CompressedSegment openCompressed(long segmentPosition) {
-        CompressedSegment local = openCompressed(disk, segmentPosition);
-        return local != null || disk.exists(getVoidMarkerName(segmentPosition))
-                ? local
-                : findArchive()
-                        .map(archive -> openCompressed(archive, segmentPosition))
-                        .orElse(null);
+        String name = getCompressedName(segmentPosition);
+        CompressedSegment local = openCompressed(disk, name, segmentPosition);
+        if (local != null || disk.exists(getVoidMarkerName(segmentPosition))) {
+            return local;
+        }
+        Optional<Disk> archive = findArchive();
+        return archive.isPresent()
+                ? openCompressed(archive.get(), name, segmentPosition)
+                : openCompressed(disk, new ArchiveCopies(this).getCopyName(segmentPosition), segmentPosition);
     }
 
-    private @Nullable CompressedSegment openCompressed(Disk location, long segmentPosition) {
-        return location.openReadOnly(getCompressedName(segmentPosition))
+    private @Nullable CompressedSegment openCompressed(Disk location, String name, long segmentPosition) {
+        return location.openReadOnly(name)
                 .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength, identity))
                 .orElse(null);
     }
@@ -304,6 +307,7 @@ final class SegmentDirectory {
                 .filter(position -> position >= startPosition)
                 .mapToObj(this::getCompressedName)
                 .forEach(disk::delete);
+        new ArchiveCopies(this).deleteFrom(startPosition);
         findArchive()
                 .ifPresent(archive -> listCompressedSegments(archive)
                         .filter(position -> position >= startPosition)
@@ -367,7 +371,7 @@ final class SegmentDirectory {
         return logName + "-" + HexFormat.of().toHexDigits(getSegmentPosition(position));
     }
 
-    private LongStream listSegments(Disk location, String suffix) {
+    LongStream listSegments(Disk location, String suffix) {
         return location.listFiles().stream()
                 .map(SEGMENT_NAME::matcher)
                 .filter(name -> name.matches()
