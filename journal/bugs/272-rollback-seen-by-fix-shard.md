@@ -18,4 +18,4 @@ an empty file. No copy of files preserves that time. If the ID matches, the publ
 **Test.** `PartitionRollbackTest`, `RollbackScenarioTest.shouldHaltWhenARestartedPublishersCheckpointHasLostEntries` and `FileSystemDiskTest`. `ForeignCheckpointTest` requires that a copy's checkpoint claims nothing.
 
 **Cost.** 12 bytes in a checkpoint. A block-level clone of a publisher's volume counts as its own if it has the same host name and path, so one from a copy of the cluster halts the partition ([bug 356](356-copy-without-its-own-id.md)).
-A directory that was moved, restored or given other permissions proves nothing until its next checkpoint. A shard that returns late can miss the rollback ([bug 341](341-late-shard-misses-rollback.md)).
+A directory that was moved, restored or given other permissions proves nothing until its next checkpoint. [Bug 341](341-late-shard-misses-rollback.md) covers a shard that returns late.

@@ -1,16 +1,23 @@
 # Bug 341: a FIX shard that returns late misses a rollback
 
-Status: open.
+Status: fixed.
 
 **Found by.** A review of the fix of bug 272.
 
 **Symptom.** All three replicas of a partition are restored from a backup, and no running node or checkpoint shows it. A FIX shard that has the lost reports stays down while resting orders of
-that session fill, until its stream has as many reports as before. The shard then resumes without a halt, and skips those fills.
+that session fill, until its stream has as many reports as before. The shard then resumed without a halt, and skipped those fills. A native session or drop copy that reconnected late skipped them too.
 
-**Cause.** A shard's resume position is only a report number.
+**Cause.** A resume position was only a report number.
 
-**Attempts.** None. The shard would have to store a checksum of each session's last report in each partition, and get that report again at each login. Three restored disks are outside the fault model, and the shard must be down too.
+**Fix.** The shard and the client library keep the timestamp of each stream's last report, and send it in `ResumeStream`. The order gateway replays that report and
+compares it before it delivers any later one. A difference counts as a missing report: a shard's halts the partition, and a member's ends its session.
 
-**Test.** `PartitionRollbackTest.shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown`, an expected failure.
+A position from before a recovery is not compared, since the notice says what is void. Neither is one whose report stays unreadable through 32 replays.
+Otherwise an unmounted archive would block the live reports of an idle session whose last report ends a block.
 
-**Cost.** None.
+**Test.** `PartitionRollbackTest.shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown` and `ResumeVerificationTest`.
+
+**Cost.** 8 bytes in `ResumeStream` and for each stream in a FIX snapshot. Each resumed stream replays one report, so its first live report can wait for one more round trip.
+
+A client that sends no timestamp is compared by number only: a released library, or a new process until the first report after its stored `StreamPosition`.
+The halt does not undo the reuse. If the operator keeps what the restored partition has traded, no notice names those reports ([bug 352](352-recovery-voids-fills-after-a-restore.md)).

@@ -70,6 +70,8 @@
     <field name="partition" id="3" type="uint16"/>
     <field name="openingLoginNumber" id="4" type="OptionalInt32" sinceVersion="3"
       description="The last login of this client that opened the stream. Another client's login since then ends this one."/>
+    <field name="lastTimestampNs" id="5" type="OptionalInt64" sinceVersion="3"
+      description="The timestampNs of that report. The login is rejected if the partition's report has another."/>
   </sbe:message>
 
   <sbe:message name="Login" id="11">

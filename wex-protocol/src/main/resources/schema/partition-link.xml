@@ -135,5 +135,6 @@
     description="From a gateway to the primary: a FIX shard has journaled a report that the partition seems to lack.">
     <field name="reportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
+    <field name="isNumberReused" id="3" type="BooleanType" description="A replica has a different report with that number."/>
   </sbe:message>
 </sbe:messageSchema>

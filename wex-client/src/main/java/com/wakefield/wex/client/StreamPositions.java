@@ -15,13 +15,30 @@ public final class StreamPositions {
 
     private final Long2LongHashMap lastSequences = new Long2LongHashMap(UNKNOWN);
 
+    /** A partition that has lost reports uses their numbers again, but with other timestamps. */
+    private final Long2LongHashMap lastTimestampsNs = new Long2LongHashMap(Long.MIN_VALUE);
+
     /** Returns the last report of a stream, or a negative number if it is unknown. */
     public long get(int session, int partition) {
         return lastSequences.get(composeKey(session, partition));
     }
 
+    /** Returns the timestampNs of the last report of a stream, or 0 if it is unknown. */
+    public long getTimestampNs(int session, int partition) {
+        return lastTimestampsNs.getOrDefault(composeKey(session, partition), 0);
+    }
+
+    /** Keeps the stream's timestamp only if {@code lastReportSequence} is unchanged. */
     public void set(int session, int partition, long lastReportSequence) {
-        lastSequences.put(composeKey(session, partition), lastReportSequence);
+        if (lastReportSequence != get(session, partition)) {
+            set(session, partition, lastReportSequence, 0);
+        }
+    }
+
+    public void set(int session, int partition, long lastReportSequence, long timestampNs) {
+        long key = composeKey(session, partition);
+        lastSequences.put(key, lastReportSequence);
+        lastTimestampsNs.put(key, timestampNs);
     }
 
     /** Records a sequenced report, which must be the next of its stream. */
@@ -32,6 +49,7 @@ public final class StreamPositions {
             throw new ProtocolException("report " + sequence + " of session " + report.session() + " in partition "
                     + report.partition() + " does not follow report " + lastSequences.get(key));
         }
+        lastTimestampsNs.put(key, report.timestampNs());
     }
 
     /** Appends the ResumeStream messages that continue from these positions. */
@@ -44,6 +62,7 @@ public final class StreamPositions {
             connection
                     .append(new ResumeStreamEncoder())
                     .lastReportSequence(position.lastReportSequence())
+                    .lastTimestampNs(getTimestampNs(position.session(), position.partition()))
                     .session(position.session())
                     .partition(position.partition())
                     .openingLoginNumber(openingLoginNumbersByPartition.applyAsInt(position.partition()));

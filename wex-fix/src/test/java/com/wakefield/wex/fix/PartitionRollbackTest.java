@@ -10,12 +10,13 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionRollbackTest {
     @Test
@@ -39,9 +40,10 @@ class PartitionRollbackTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(bug = 341, message = "Expecting code to raise a throwable")
-    void shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown() {
+    /** With {@code statusRequestCount} 400, the shard restarts from a snapshot that has the lost report. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown(int statusRequestCount) {
         try (TestExchange exchange = new TestExchange()) {
             TestInitiator member = exchange.logOn("fix-1");
             List<NodeConfig> replicas = exchange.getConfig().getNodes(NodeKind.REPLICA);
@@ -52,6 +54,10 @@ class PartitionRollbackTest {
                     .map(replica -> exchange.getDisk(replica).createImage())
                     .toList();
             member.enterOrder("11=B");
+            for (int index = 0; index < statusRequestCount; index++) {
+                member.send("35=H|11=A|55=ACME|54=1");
+                member.expectMessage("150=I");
+            }
             exchange.getProcesses(exchange.getConfig().nodes()).forEach(SimulatedProcess::crash);
             replicas.forEach(replica -> exchange.getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
             replicas.forEach(exchange::startNode);

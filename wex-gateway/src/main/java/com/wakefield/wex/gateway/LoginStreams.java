@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
@@ -61,8 +62,11 @@ final class LoginStreams {
         skipsReports = false;
     }
 
-    /** Opens {@code stream} and returns true, unless the member's resume position is past the end in {@code status}. */
-    boolean tryOpenStream(int partition, ReportStream stream, SessionStatusDecoder status) {
+    /**
+     * Opens {@code stream} and returns true, unless the member's resume position is past the end in {@code status}.
+     * {@code onMismatch} runs later if the report at that position is not the one that the member has seen.
+     */
+    boolean tryOpenStream(int partition, ReportStream stream, SessionStatusDecoder status, Runnable onMismatch) {
         long lastSeenSequence = getStartSequence(partition, stream);
         long lastReportSequence = status.lastReportSequence();
         long highestOrderId = status.highestOrderId();
@@ -78,6 +82,11 @@ final class LoginStreams {
                         .lastReportSequence(lastReportSequence)
                         .nextReportSequence(nextSequence)
                         .highestOrderId(highestOrderId));
+        // A later recovery may have voided the member's report, and its notice says so.
+        if (Recoveries.getRecoveryNumber(lastSeenSequence) == Recoveries.getRecoveryNumber(lastReportSequence)) {
+            stream.verifyLastReport(
+                    member.getResumePositions().getLastTimestampNs(stream.getSession(), partition), onMismatch);
+        }
         return true;
     }
 

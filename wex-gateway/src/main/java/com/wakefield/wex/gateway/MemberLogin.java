@@ -191,7 +191,7 @@ final class MemberLogin {
                     isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
         } else if (!resumeChecks[partition].checkStatus(status)) {
-            rejectPosition(partition, stream, status.loginNumber());
+            rejectPosition(partition, stream, status.loginNumber(), false);
         } else if (status.loginToken() == id.token() && !isConfirmed) {
             confirmPartition(partition, stream, status);
         }
@@ -223,18 +223,22 @@ final class MemberLogin {
     }
 
     private void openStream(int partition, ReportStream stream, SessionStatusDecoder status) {
-        if (!streams.tryOpenStream(partition, stream, status)) {
-            rejectPosition(partition, stream, id.number());
+        if (!streams.tryOpenStream(
+                partition, stream, status, () -> rejectPosition(partition, stream, id.number(), true))) {
+            rejectPosition(partition, stream, id.number(), false);
         }
     }
 
     /** A member's position may be wrong, but that of a FIX shard shows that the partition has lost saved entries. */
-    private void rejectPosition(int partition, ReportStream stream, int loginNumber) {
+    private void rejectPosition(int partition, ReportStream stream, int loginNumber, boolean isNumberReused) {
         if (member.getAccount().protocol().isFix()) {
             int session = stream.getSession();
             partitions
                     .get(partition)
-                    .sendSeenReport(session, member.getResumePositions().getLastSequence(session, partition, 0));
+                    .sendSeenReport(
+                            session,
+                            member.getResumePositions().getLastSequence(session, partition, 0),
+                            isNumberReused);
         }
         member.reject(LoginRejectReason.INVALID_RESUME_POSITION, loginNumber);
     }

@@ -7,6 +7,7 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
@@ -130,12 +131,13 @@ final class PartitionClient implements ReplicaLink.Listener {
     /**
      * Tells the primary of a report that a FIX shard has and the partition lacks. The shard's next login repeats it.
      */
-    void sendSeenReport(int session, long reportSequence) {
+    void sendSeenReport(int session, long reportSequence, boolean isNumberReused) {
         if (primary != null) {
             primary.getConnection()
                     .append(new SeenReportEncoder())
                     .session(session)
-                    .reportSequence(reportSequence);
+                    .reportSequence(reportSequence)
+                    .isNumberReused(Booleans.encode(isNumberReused));
         }
     }
 

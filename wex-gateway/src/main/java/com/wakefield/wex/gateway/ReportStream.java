@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ReportStream {
     private static final long NOT_OPEN = Long.MAX_VALUE;
 
+    /** A report that is only verified must not block the later ones if it is unreadable, as in an unmounted archive. */
+    private static final int MAX_VERIFICATION_REPLAY_COUNT = 32;
+
     private final MemberOutput output;
     private final int session;
     private final BiConsumer<ReportStream, SessionStatusDecoder> statusHandler;
@@ -24,6 +28,12 @@ final class ReportStream {
     private long lastKnownSequence;
     private boolean needsNewerStatus;
     private ReportMerger.@Nullable Input mergerInput;
+
+    /** Of the report before {@link #nextSequence}, until that is verified. Otherwise 0. */
+    private long expectedTimestampNs;
+
+    private Runnable mismatchHandler = () -> {};
+    private int verificationReplayCount;
 
     ReportStream(MemberOutput output, int session, BiConsumer<ReportStream, SessionStatusDecoder> statusHandler) {
         this.output = output;
@@ -62,6 +72,15 @@ final class ReportStream {
         }
     }
 
+    /**
+     * Delivers nothing until the report before the first has been replayed with {@code timestampNs}, unless that is 0.
+     * Call this right after {@link #open}.
+     */
+    void verifyLastReport(long timestampNs, Runnable onMismatch) {
+        expectedTimestampNs = timestampNs;
+        mismatchHandler = onMismatch;
+    }
+
     void disconnectMember(String cause) {
         output.disconnect(cause);
     }
@@ -72,7 +91,7 @@ final class ReportStream {
     }
 
     boolean needsReplay() {
-        return needsNewerStatus || (nextSequence <= lastKnownSequence && hasCapacity());
+        return needsNewerStatus || (getFirstRequiredSequence() <= lastKnownSequence && hasCapacity());
     }
 
     /** Returns the next report for the member, which grows while the stream makes progress. */
@@ -82,7 +101,7 @@ final class ReportStream {
 
     /** Returns the first report to replay, or a number beyond the end if none can be delivered now. */
     long getReplaySequence() {
-        return hasCapacity() ? nextSequence : NOT_OPEN;
+        return hasCapacity() ? getFirstRequiredSequence() : NOT_OPEN;
     }
 
     /** Returns how many reports the stream can take at once, or 0 for any number. */
@@ -92,12 +111,13 @@ final class ReportStream {
 
     /** Delivers a report if it is the next one. Returns false if the stream will need this report again. */
     boolean offer(Frame report, long reportSequence) {
-        if (reportSequence == nextSequence && hasCapacity()) {
+        if (expectedTimestampNs != 0) {
+            compareTimestamp(report, reportSequence);
+        } else if (reportSequence == nextSequence && hasCapacity()) {
             send(report, null);
             nextSequence++;
             return true;
-        }
-        if (reportSequence > nextSequence && skipsNextSequence(report.decode(reportDecoder))) {
+        } else if (reportSequence > nextSequence && skipsNextSequence(report.decode(reportDecoder))) {
             send(report, () -> announcer.accept(reportSequence));
             nextSequence = reportSequence + 1;
             return true;
@@ -109,6 +129,12 @@ final class ReportStream {
     void onStatus(SessionStatusDecoder status) {
         lastKnownSequence = Math.max(lastKnownSequence, status.lastReportSequence());
         needsNewerStatus = false;
+        if (expectedTimestampNs != 0
+                && Booleans.decode(status.endsReplay())
+                && status.lastReportSequence() >= getReplaySequence()
+                && ++verificationReplayCount == MAX_VERIFICATION_REPLAY_COUNT) {
+            expectedTimestampNs = 0;
+        }
         statusHandler.accept(this, status);
     }
 
@@ -128,6 +154,21 @@ final class ReportStream {
     void onReportsSkipped(Connection link) {
         if (mergerInput != null) {
             mergerInput.onReportsSkipped(link);
+        }
+    }
+
+    private long getFirstRequiredSequence() {
+        return expectedTimestampNs == 0 ? nextSequence : nextSequence - 1;
+    }
+
+    private void compareTimestamp(Frame report, long reportSequence) {
+        if (reportSequence != nextSequence - 1) {
+            return;
+        }
+        if (report.decode(reportDecoder).timestampNs() == expectedTimestampNs) {
+            expectedTimestampNs = 0;
+        } else {
+            mismatchHandler.run();
         }
     }
 

@@ -13,6 +13,7 @@ final class ResumePositions {
     private final int partitionCount;
     private final int[] openingLoginNumbers;
     private final Map<StreamKey, Long> lastSequences = new HashMap<>();
+    private final Map<StreamKey, Long> lastTimestampsNs = new HashMap<>();
 
     ResumePositions(List<Integer> readableSessions, int partitionCount) {
         this.readableSessions = readableSessions;
@@ -27,7 +28,9 @@ final class ResumePositions {
                 || !readableSessions.contains(resume.session())) {
             return false;
         }
-        lastSequences.put(new StreamKey(resume.session(), resume.partition()), resume.lastReportSequence());
+        StreamKey key = new StreamKey(resume.session(), resume.partition());
+        lastSequences.put(key, resume.lastReportSequence());
+        lastTimestampsNs.put(key, resume.lastReportSequence() == 0 ? 0 : resume.lastTimestampNs());
         openingLoginNumbers[resume.partition()] =
                 Math.max(openingLoginNumbers[resume.partition()], resume.openingLoginNumber());
         return true;
@@ -41,5 +44,10 @@ final class ResumePositions {
     /** Returns the last report that the member has seen of a stream, or {@code defaultSequence} if it named none. */
     long getLastSequence(int session, int partition, long defaultSequence) {
         return lastSequences.getOrDefault(new StreamKey(session, partition), defaultSequence);
+    }
+
+    /** Returns the timestampNs of the last report that the member has seen of a stream, or 0 if it named none. */
+    long getLastTimestampNs(int session, int partition) {
+        return lastTimestampsNs.getOrDefault(new StreamKey(session, partition), 0L);
     }
 }

@@ -69,7 +69,8 @@ final class InputReceiver {
 
     void onSeenReport(SeenReportDecoder report) {
         if (replica.canAppend(epoch) && report.session() >= 1 && report.session() <= MarketRules.MAX_SESSION) {
-            sequencer.verifySeenReport(report.session(), report.reportSequence());
+            sequencer.verifySeenReport(
+                    report.session(), report.reportSequence(), Booleans.decode(report.isNumberReused()));
         }
     }
 

@@ -120,12 +120,19 @@ final class Sequencer {
         }
     }
 
-    /** Halts the set if it lacks a report that a FIX shard has journaled, unless a recovery has voided that since. */
-    void verifySeenReport(int session, long reportSequence) {
+    /**
+     * Halts the set if it lacks a report that a FIX shard has journaled, unless a recovery has voided that since.
+     *
+     * @param isNumberReused whether a replica has replayed a different report under {@code reportSequence}
+     */
+    void verifySeenReport(int session, long reportSequence, boolean isNumberReused) {
+        long lastSequence = replica.getDrainedStateMachine().getEngine().getLastReportSequence(session);
         if (Recoveries.getRecoveryNumber(reportSequence) >= getRecoveryNumber()
-                && reportSequence > replica.getDrainedStateMachine().getEngine().getLastReportSequence(session)) {
+                && (isNumberReused || reportSequence > lastSequence)) {
             replica.haltSet("the primary of epoch " + replica.getEpoch() + " lacks report " + reportSequence
-                    + " of session " + session + ", which its FIX shard has; more than one replica has lost data");
+                    + " of session " + session + ", which its FIX shard has"
+                    + (isNumberReused ? ", and has used that number again" : "")
+                    + "; more than one replica has lost data");
         }
     }
 

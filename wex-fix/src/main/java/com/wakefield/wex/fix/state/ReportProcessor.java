@@ -133,7 +133,8 @@ final class ReportProcessor {
         if (report.reportSequence() <= session.getLastSequence(report)) {
             return false;
         }
-        session.streamPositions.set(report.session(), report.partition(), report.reportSequence());
+        session.streamPositions.set(
+                report.session(), report.partition(), report.reportSequence(), report.timestampNs());
         return true;
     }
 

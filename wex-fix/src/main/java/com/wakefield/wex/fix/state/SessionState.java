@@ -290,12 +290,13 @@ public final class SessionState {
             output.writeInt(position.session());
             output.writeInt(position.partition());
             output.writeLong(position.lastReportSequence());
+            output.writeLong(source.getTimestampNs(position.session(), position.partition()));
         }
     }
 
     private static void readPositions(DataInput input, StreamPositions destination) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            destination.set(input.readInt(), input.readInt(), input.readLong());
+            destination.set(input.readInt(), input.readInt(), input.readLong(), input.readLong());
         }
     }
 }

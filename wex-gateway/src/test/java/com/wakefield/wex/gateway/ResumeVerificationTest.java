@@ -1,0 +1,89 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway compares the timestamp of the report from which a stream resumes. */
+class ResumeVerificationTest {
+    private static final int REPORTS_PER_BLOCK = 128;
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TestMember buyer = exchange.logIn(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void shouldEndSessionsWhoseLastReportNumberWasUsedAgain(int fillCount) {
+        TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION);
+        List<NodeConfig> replicas = exchange.getReplicas(0);
+        List<NodeConfig> nodes = Stream.concat(
+                        replicas.stream(), exchange.getConfig().getNodes(NodeKind.GATEWAY).stream())
+                .toList();
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        exchange.runForMs(100);
+        List<SimulatedDisk.Image> images =
+                replicas.stream().map(replica -> getDisk(replica).createImage()).toList();
+        enterOrders(buyer, Side.BUY, 2, 2, 100);
+        exchange.runForMs(100);
+        List<TestMember> lateMembers = List.of(buyer, dropCopy);
+        lateMembers.forEach(member -> member.getProcess().pause());
+        nodes.forEach(node -> exchange.getProcess(node).crash());
+        replicas.forEach(replica -> getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
+        nodes.forEach(exchange::start);
+        exchange.runForMs(3_000);
+        enterOrders(exchange.logIn(2), Side.SELL, 1, fillCount, 1);
+
+        for (TestMember member : lateMembers) {
+            member.getProcess().resume();
+            exchange.runForMs(3_000);
+
+            assertThat(member.getTerminationCause()).contains("report that does not exist");
+            assertThat(member.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED);
+        }
+    }
+
+    @Test
+    void shouldDeliverLaterReportsIfNoReplicaCanReadTheLastOne() {
+        enterOrders(buyer, Side.BUY, 1, REPORTS_PER_BLOCK, 1);
+        TestMember other = exchange.logIn(2);
+        // These evict the buyer's only block from the cache of the output log.
+        enterOrders(other, Side.BUY, 1, 20_000, 1);
+        exchange.runForMs(1_000);
+        exchange.getReplicas(0).forEach(replica -> getDisk(replica).setFailingReads(name -> name.contains("output")));
+
+        buyer.getProcess().resetConnections(1);
+        enterOrders(other, Side.SELL, 20_001, 20_001, 1);
+        exchange.runForMs(1_000);
+
+        assertThat(buyer.getDisconnectCount()).isOne();
+        assertThat(buyer.getReportTypes()).hasSize(REPORTS_PER_BLOCK + 1).endsWith(FILLED);
+    }
+
+    private void enterOrders(TestMember member, Side side, int firstOrderId, int lastOrderId, int quantity) {
+        for (int orderId = firstOrderId; orderId <= lastOrderId; orderId++) {
+            member.enter(orderId, ACME, side, quantity);
+            if (orderId % 100 == 0 || orderId == lastOrderId) {
+                exchange.waitForAnswers(member);
+            }
+        }
+    }
+
+    private SimulatedDisk getDisk(NodeConfig node) {
+        return exchange.getSimulation().getHost(node.host()).getDisk("data");
+    }
+}
