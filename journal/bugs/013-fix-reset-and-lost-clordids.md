@@ -27,9 +27,12 @@ the session's later orders there, and is resent until it is answered. The member
 The operator who restarts the shard leaves a file with the trading day, which the first primary journals. Every session then starts with lost history. Without that file,
 a loss is known only once a partition reveals it (bugs 303, 343 and 353). With it, also a session that had not logged on gets 107 for a new order with PossResend on that day.
 
+A session over its memory share keeps the ClOrdIDs of requests that precede their order's replay like those of bug 86: the newest in memory, and the others in the
+output log, with the digest of the OrigClOrdID in place of the order. A held cancel stores that target, because its OrigClOrdID can leave memory while it waits.
+
 A recovery from a surviving journal was not built: that journal can lack the newest ClOrdIDs, and there may be none.
 
-**Test.** `SequenceResetTest`, `RestartedShardTest`, `HeldCancelTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
+**Test.** `SequenceResetTest`, `RestartedShardTest`, `HeldCancelTest`, `RestrictedSessionReplayTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
 ClOrdID is unknown, and now finds the order by it. `wex check` judged the order of FIX requests by their native request IDs; it now uses the
 member's own, as `FixPromisesTest` shows.
 
@@ -47,9 +50,9 @@ the same data on all nodes that are up, but need different answers.
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
 | Precedes an upgrade on that day | The released formats wrote the ClOrdID only to the lost journals |
 
-One more case has a fix left to try:
-
-- A session over its memory share cannot cancel by the ClOrdID of a replace that preceded its order's replay (bug 348;
-  `shouldCancelBehindAnEarlyReplaceOfASessionOverItsMemoryShare`). Those ClOrdIDs could go to disk, as in bug 86.
+Without the operator's file, a repeated order for a partition that is down can get busy although its first copy took effect
+(`shouldNotAnswerBusyToARepeatWithoutTheLossMarker`). If no partition that is up has seen the session, the nodes that are up hold the same data as before its first Logon
+of an ordinary day, when busy is right (bug 303). If one has, it reveals the loss unless a failover has taken a login number (bug 353). Login numbers that start
+lower in each later journal would close that gap, but not the first; they were not built.
 
 The lost data is also why later reports of an earlier order have its native order ID as ClOrdID, as fbfc45e documented, until a replace names it: a digest cannot be inverted.

@@ -9,8 +9,8 @@ order stayed open. Also, a held mass cancel with a Side overtook earlier held ca
 
 **Cause.** A refused request's ClOrdID could be given only to a known order. The two kinds of cancels were released in separate passes.
 
-**Fix.** While the order may still be replayed, the shard maps the ClOrdID to the digest of its OrigClOrdID. A session that has exceeded its memory share adds none;
-bug 13 lists that case. One pass releases all kinds of cancels.
+**Fix.** While the order may still be replayed, the shard maps the ClOrdID to the digest of its OrigClOrdID. Bug 13 describes the case of a session
+over its memory share. One pass releases all kinds of cancels.
 
 **Test.** `HeldCancelTest`: `shouldCancelBehindReplacesThatWereRefusedBeforeTheReplay`, `shouldReleaseCancelsAndSideCancelsInTheirOrder` and
 `shouldReleaseAMassCancelBeforeALaterCancelWhileAnotherPartitionIsDown`.

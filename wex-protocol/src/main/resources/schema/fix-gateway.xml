@@ -148,7 +148,7 @@
     description="What the output log has for the refused ClOrdID that a deferred input names.">
     <field name="inputNumber" id="1" type="int64" description="Among the session's deferred inputs."/>
     <field name="blockCount" id="2" type="int64" description="How many blocks of refused ClOrdIDs the session had."/>
-    <field name="firstOrderId" id="3" type="int64" description="0 if none of them has the ClOrdID."/>
+    <field name="firstOrderId" id="3" type="int64" description="Negative for a digest; 0 if no block has the ClOrdID."/>
     <field name="session" id="4" type="int32"/>
   </sbe:message>
 

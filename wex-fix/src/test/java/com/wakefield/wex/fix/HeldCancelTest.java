@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.fix.message.WexTags;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -305,29 +303,17 @@ class HeldCancelTest extends RestartedShardTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 13, message = "150=\"4\"")
-    void shouldCancelBehindAnEarlyReplaceOfASessionOverItsMemoryShare() {
-        try (TestExchange limited = new TestExchange(TestExchange.LOG_SIZES, Map.of("fix_state_bytes", "1048576"))) {
-            TestInitiator trader = limited.logOn("fix-1");
-            trader.enterOrder("11=Z|55=ZETA");
-            List<SimulatedProcess> replicas =
-                    limited.getProcesses(limited.getConfig().getReplicas(1));
-            replicas.forEach(SimulatedProcess::pause);
-            limited.restartFixShardWithEmptyDisks();
-            trader.logOnWithReset();
-            do {
-                trader.sendOrder("11=" + trader.nextSeqNum + " uses up the memory");
-            } while (!trader.expectMessage("150=8").get(WexTags.REASON_CODE).equals("104"));
-            trader.sendOrder("35=G|11=replace|41=Z|55=ZETA");
-            trader.expectMessage("35=9");
+    void shouldReportASideCancelWithoutOrdersThatPrecedesTheReplayWhileAnotherPartitionIsDown() {
+        member.enterOrder("11=A|54=2");
+        getReplicaProcesses(1).forEach(SimulatedProcess::pause);
 
-            trader.send("35=F|11=cancel|41=replace");
-            trader.expectSilence();
-            replicas.forEach(SimulatedProcess::resume);
+        restartShardAndSendBehindLogon("35=q|11=bids|530=1|55=ACME|54=1");
 
-            trader.expectMessage("150=0");
-            trader.expectMessage("150=4|11=cancel");
-        }
+        member.expectMessage("150=0");
+        member.expectMessage("35=r|11=bids|533=0|531=1");
+        member.send("35=q|11=other|530=1|55=ZETA|54=1");
+        exchange.runForMs(3_000);
+        member.expectSilence();
     }
 
     @Test

@@ -94,6 +94,38 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
+    void shouldAcceptResendsThatWereFirstSentBeforeTheRestart() {
+        String sendingTime = member.formatNow();
+        member.enterOrder("11=A|60=" + sendingTime);
+        exchange.runForMs(5_000);
+        restartShardAndReadEvents(1);
+
+        member.sendOrder("11=A|97=Y|60=" + sendingTime);
+        member.expectMessage("150=I|11=A|39=0");
+        member.sendOrder("11=unknown|97=Y|60=" + sendingTime);
+        member.expectMessage("150=8|5002=107");
+        member.sendOrder("11=duplicate|43=Y|122=" + sendingTime);
+        member.expectMessage("150=8|5002=100");
+        member.sendOrder("11=ancient|43=Y|122=00010101-00:00:00");
+        member.expectMessage("35=3|371=122");
+        member.send("35=F|11=cancel|41=A|97=Y|122=" + sendingTime);
+        member.expectMessage("150=4|11=cancel");
+    }
+
+    @Test
+    void shouldAcceptAResentCancelRightBehindTheLogonWithTheLossMarker() {
+        String sendingTime = member.formatNow();
+        member.enterOrder("11=A");
+        exchange.runForMs(5_000);
+        lossMarker = "lost-fix-shard-0-" + exchange.getConfig().tradingDay();
+
+        restartShardAndSendBehindLogon("35=F|11=cancel|41=A|97=Y|122=" + sendingTime);
+
+        member.expectMessage("150=0");
+        member.expectMessage("150=4|11=cancel");
+    }
+
+    @Test
     void shouldLearnTheClOrdIdsThatADropCopyReadsFirst() {
         member.enterOrder("11=A");
         exchange.restartFixShardWithEmptyDisks();
@@ -232,6 +264,16 @@ class RestartedShardTest extends RestartedShardTestBase {
         member.expectMessage("150=0");
         member.expectMessage("150=4|11=cancel");
         member.enterOrder("11=A");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 13, message = "5002=\"107\"")
+    void shouldNotAnswerBusyToARepeatWithoutTheLossMarker() {
+        restartShardWithoutRevealingTheLoss();
+
+        member.sendOrder("11=Z|55=ZETA");
+
+        member.expectMessage("150=8|11=Z|5002=107");
     }
 
     @Test

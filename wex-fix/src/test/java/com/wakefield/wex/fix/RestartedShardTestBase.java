@@ -12,7 +12,7 @@ abstract class RestartedShardTestBase {
     final TestExchange exchange = new TestExchange();
     final TestInitiator member = exchange.logOn("fix-1");
 
-    /** The name of a file that {@link #restartShardDuringAnOutage} leaves beside the start records, if any. */
+    /** The name of a file that a restart leaves beside the start records, if any. */
     String lossMarker = "";
 
     @AfterEach
@@ -27,11 +27,7 @@ abstract class RestartedShardTestBase {
     /** Order Z is in a partition that stays down. Returns the order gateways, which are down too. */
     List<NodeConfig> restartShardDuringAnOutage() {
         member.enterOrder("11=Z|55=ZETA");
-        exchange.restartFixShardWithEmptyDisks(disk -> {
-            if (!lossMarker.isEmpty()) {
-                disk.open(lossMarker).close();
-            }
-        });
+        restartShard();
         List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
         exchange.getProcesses(gateways).forEach(SimulatedProcess::crash);
         getReplicaProcesses(1).forEach(SimulatedProcess::crash);
@@ -50,7 +46,7 @@ abstract class RestartedShardTestBase {
     }
 
     void restartShardAndSendBehindLogon(String request) {
-        exchange.restartFixShardWithEmptyDisks();
+        restartShard();
         member.reconnect();
         member.nextSeqNum = 1;
         member.sendLogon("141=Y");
@@ -59,8 +55,16 @@ abstract class RestartedShardTestBase {
     }
 
     void restartShardAndReadEvents(int eventCount) {
-        exchange.restartFixShardWithEmptyDisks();
+        restartShard();
         member.logOnWithReset();
         IntStream.range(0, eventCount).forEach(index -> member.expectMessage("35=8"));
+    }
+
+    private void restartShard() {
+        exchange.restartFixShardWithEmptyDisks(disk -> {
+            if (!lossMarker.isEmpty()) {
+                disk.open(lossMarker).close();
+            }
+        });
     }
 }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
@@ -43,10 +44,14 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private static final String NO_DESCRIPTOR_TEXT =
             "the open file limit (ulimit -n) allows no further link to an order gateway";
 
+    /** The start of the day is lost with a journal. No resent order of such a session is forwarded. */
+    private static final long LOST_JOURNAL_DURATION_NS = DAYS.toNanos(1);
+
     private final EventLoop loop;
     private final Replica<FixState> replica;
     private final FixState state;
     private final long startNs;
+    private final boolean followsLostJournal;
     private final InputWriter inputs;
     private final ShardLimits limits;
     private final SaveMeter saveMeter = new SaveMeter();
@@ -84,6 +89,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.replica = replica;
         this.state = replica.getStateMachine();
         this.startNs = loop.getNowNs();
+        this.followsLostJournal =
+                state.getDay().tradingDay() == 0 ? startingDay.followsLostJournal() : state.followsLostJournal();
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, saveMeter);
@@ -263,8 +270,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     /** Returns the age of the trading day. A step of the wall clock cannot make it less than this server's. */
-    long getDayAgeNs() {
-        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - startNs);
+    long getDayAgeNs(Account account) {
+        SessionState session = state.findSession(account.session());
+        boolean hasLostHistory = session == null ? followsLostJournal : session.hasLostHistory();
+        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - startNs)
+                + (hasLostHistory ? LOST_JOURNAL_DURATION_NS : 0);
     }
 
     EventLoop getLoop() {

@@ -118,6 +118,10 @@ public final class FixState implements StateMachine {
         return dayStartNs;
     }
 
+    public boolean followsLostJournal() {
+        return followsLostJournal;
+    }
+
     /** Returns the rules by which the next input is applied. */
     public FixFormat getFormat() {
         return format;

@@ -50,9 +50,12 @@ final class LookupProcessor {
             return;
         }
         Order order = session.getOwnOrders().findByFirstOrderId(result.firstOrderId());
-        if (order != null && needsLookup(session, inputs.getOldest())) {
-            Frame oldest = inputs.getOldest();
-            requests.addRefusedClOrdId(session, oldest.getBuffer(), DeferredInputs.getTargetOffset(oldest), order);
+        Frame oldest = inputs.getOldest();
+        int targetOffset = DeferredInputs.getTargetOffset(oldest);
+        if (order != null && needsLookup(session, oldest)) {
+            requests.addRefusedClOrdId(session, oldest.getBuffer(), targetOffset, order);
+        } else if (UsedClOrdIds.isDigest(result.firstOrderId()) && needsLookup(session, oldest)) {
+            requests.addRefusedClOrdId(session, oldest.getBuffer(), targetOffset, result.firstOrderId());
         }
         long endNumber = inputs.getOldestNumber() + MAX_INPUTS_PER_RESULT;
         do {

@@ -36,6 +36,7 @@ final class PendingRequests {
     /** Only a mass cancel has a count. */
     private static final int HELD_ORDER_ID_OFFSET = CANCELED_COUNT_OFFSET;
 
+    private static final int HELD_TARGET_OFFSET = ANSWER_COUNT_OFFSET;
     private static final int CL_ORD_ID_KEY_OFFSET = CANCELED_COUNT_OFFSET + Long.BYTES;
     private static final int NEXT_DUPLICATE_OFFSET = CL_ORD_ID_KEY_OFFSET + Long.BYTES;
     private static final int MASS_CANCEL_OFFSET = NEXT_DUPLICATE_OFFSET + Long.BYTES;
@@ -104,9 +105,14 @@ final class PendingRequests {
         return select(address).request();
     }
 
-    /** Adds a cancel whose order may not have been replayed yet. It is not sent before {@link #releaseCancel}. */
-    void holdCancel(FixRequestInputDecoder cancel, long digest, long clOrdIdKey) {
+    /**
+     * Adds a cancel whose order may not have been replayed yet. It is not sent before {@link #releaseCancel}.
+     *
+     * @param refusedTarget what {@link RefusedClOrdIds} has for its OrigClOrdID, which may leave memory meanwhile
+     */
+    void holdCancel(FixRequestInputDecoder cancel, long digest, long clOrdIdKey, long refusedTarget) {
         add(cancel, digest, clOrdIdKey, 0, 0);
+        arena.putLong(selectedAddress + HELD_TARGET_OFFSET, refusedTarget);
         arena.putLong(selectedAddress + HELD_ORDER_ID_OFFSET, cancel.targetOrderId());
     }
 
@@ -132,6 +138,11 @@ final class PendingRequests {
     /** Returns the OrderID of a held cancel, or 0. */
     long getHeldOrderId() {
         return arena.getLong(selectedAddress + HELD_ORDER_ID_OFFSET);
+    }
+
+    /** Returns the {@code refusedTarget} of {@link #holdCancel}. */
+    long getHeldTarget() {
+        return arena.getLong(selectedAddress + HELD_TARGET_OFFSET);
     }
 
     void releaseCancel(FixOrderDecoder target, long targetKey) {

@@ -10,6 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The ClOrdIDs of requests that named an order and were refused without using the ID up. A session can send any number
  * of them. Memory holds each order's latest and the newest superseded ones. The others are in blocks of the output log,
  * oldest first, each as its fingerprint and its first order ID.
+ *
+ * <p>If the order has not been replayed yet, a <i>target digest</i> stands in for its first order ID; see
+ * {@link UnresolvedAliases}. A digest is negative, and such a ClOrdID counts as superseded at once.
  */
 final class RefusedClOrdIds {
     static final int ORDER_ID_OFFSET = Long.BYTES;
@@ -41,9 +44,16 @@ final class RefusedClOrdIds {
         }
         latestFingerprintsByFirstOrderId.put(firstOrderId, fingerprint);
         firstOrderIdsByFingerprint.put(fingerprint, firstOrderId);
-        if (fingerprints.getLength() - oldestIndex >= (long) minCount + ENTRIES_PER_BLOCK) {
-            blockPositions.append(outbox.appendBlock(removeOldestBlock()));
-        }
+        storeBlockIfFull(minCount, outbox);
+    }
+
+    /** Like {@link #add}, for the order that a replay makes known under {@code targetDigest}. */
+    void addUnresolved(DirectBuffer buffer, int offset, long targetDigest, int minCount, Outbox outbox) {
+        // The block may have an earlier copy of this ID, which must not take the new one out of memory.
+        storeBlockIfFull(minCount, outbox);
+        long fingerprint = FingerprintSet.computeFingerprint(buffer, offset);
+        fingerprints.append(fingerprint);
+        firstOrderIdsByFingerprint.put(fingerprint, targetDigest);
     }
 
     long getBlockCount() {
@@ -54,7 +64,7 @@ final class RefusedClOrdIds {
         return blockPositions.get(blockIndex);
     }
 
-    /** Returns the order that the ClOrdID at {@code offset} names, or 0 if memory lacks it. */
+    /** Returns the first order ID or target digest of the ClOrdID at {@code offset}, or 0 if memory lacks it. */
     long findFirstOrderId(DirectBuffer buffer, int offset) {
         return firstOrderIdsByFingerprint.get(FingerprintSet.computeFingerprint(buffer, offset));
     }
@@ -73,6 +83,12 @@ final class RefusedClOrdIds {
         fingerprints.readFrom(input);
         oldestIndex = input.readLong();
         blockPositions.readFrom(input);
+    }
+
+    private void storeBlockIfFull(int minCount, Outbox outbox) {
+        if (fingerprints.getLength() - oldestIndex >= (long) minCount + ENTRIES_PER_BLOCK) {
+            blockPositions.append(outbox.appendBlock(removeOldestBlock()));
+        }
     }
 
     /** A superseded ID may have been sent again since. If it stays in memory or has left it, its entry is 0. */

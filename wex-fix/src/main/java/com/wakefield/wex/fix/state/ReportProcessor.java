@@ -9,6 +9,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;
@@ -301,7 +302,13 @@ final class ReportProcessor {
                     .lastQuantity((int) session.pendingRequests.getCanceledCount());
             outbox.sendOrderMessage(session);
         }
+        long symbol = pending.request().symbol();
+        boolean followsFirstReplay =
+                !session.hasReplayedDay && report.reportSequence() != 0 && session.isReplayed(report.partition());
         requests.completeRequest(session);
+        if (followsFirstReplay && symbol != Symbols.ALL) {
+            requests.getSideCancels().onSymbolReplayed(session, symbol);
+        }
     }
 
     private void refuse(SessionState session, FixRequestInputDecoder pending, short reason, int queuedUs) {

@@ -92,9 +92,7 @@ final class RequestProcessor {
         Order order = findOrder(session, input.buffer(), targetOffset);
         if (order != null) {
             addRefusedClOrdId(session, input.buffer(), offset, order);
-        } else if (!session.usedClOrdIds
-                .select(input.buffer(), offset, state.getFormat())
-                .isUsed()) {
+        } else if (!isUsed(session, input.buffer(), offset)) {
             addUnresolvedAlias(session, input.buffer(), offset, targetOffset);
         }
     }
@@ -235,6 +233,9 @@ final class RequestProcessor {
 
     private void onCancelOrReplace(SessionState session, FixRequestInputDecoder input, long key, short reason) {
         Order order = findTarget(session, input);
+        long refusedTarget = session.hasReplayedDay
+                ? 0
+                : findRefusedTarget(session, input.buffer(), ClOrdIds.getTargetOffset(input));
         if (order == null) {
             addUnresolvedAlias(session, input.buffer(), ClOrdIds.getOffset(input), ClOrdIds.getTargetOffset(input));
         }
@@ -247,7 +248,7 @@ final class RequestProcessor {
             addAlias(session, input, order, key);
         }
         if (reason == NO_REASON && input.request().action() == Action.CANCEL && mustHoldCancel(session, order)) {
-            session.pendingRequests.holdCancel(input, computeDigest(input), key);
+            session.pendingRequests.holdCancel(input, computeDigest(input), key, refusedTarget);
             return;
         }
         if (order == null || !order.isOpen()) {
@@ -284,7 +285,12 @@ final class RequestProcessor {
 
     /** Forwards or refuses the selected request {@code held}, unless it has to wait for a further replay. */
     void releaseCancel(SessionState session, FixRequestInputDecoder held) {
-        Order order = findTarget(session, held, session.pendingRequests.getHeldOrderId());
+        Order order = isUsed(session, held.buffer(), ClOrdIds.getTargetOffset(held))
+                ? null
+                : findRefusedOrder(session, session.pendingRequests.getHeldTarget());
+        if (order == null) {
+            order = findTarget(session, held, session.pendingRequests.getHeldOrderId());
+        }
         if (mustHoldCancel(session, order)) {
             return;
         }
@@ -313,9 +319,21 @@ final class RequestProcessor {
     }
 
     private void addUnresolvedAlias(SessionState session, DirectBuffer buffer, int offset, int targetOffset) {
-        if (mustHoldCancel(session, null) && !session.exceededMemoryShare) {
-            session.unresolvedAliases.add(buffer, offset, targetOffset);
+        long targetDigest = mustHoldCancel(session, null) ? resolveDigest(session, buffer, targetOffset) : 0;
+        if (targetDigest != 0 && session.exceededMemoryShare) {
+            addRefusedClOrdId(session, buffer, offset, targetDigest);
+        } else if (targetDigest != 0) {
+            session.unresolvedAliases.add(buffer, offset, targetDigest);
         }
+    }
+
+    /** Returns the digest under which a replay makes the order of the ClOrdID at {@code offset} known. */
+    private long resolveDigest(SessionState session, DirectBuffer buffer, int offset) {
+        long refusedTarget = findRefusedTarget(session, buffer, offset);
+        long digest = UsedClOrdIds.isDigest(refusedTarget)
+                ? refusedTarget
+                : session.unresolvedAliases.findTargetDigest(buffer, offset);
+        return digest == 0 ? UsedClOrdIds.computeDigest(buffer, offset) : digest;
     }
 
     private long createUnrecordedKey(SessionState session, FixRequestInputDecoder input) {
@@ -329,6 +347,10 @@ final class RequestProcessor {
             session.refusedClOrdIds.add(
                     buffer, offset, order.read().firstOrderId(), getUnrecordedAliasLimit(session), outbox);
         }
+    }
+
+    void addRefusedClOrdId(SessionState session, DirectBuffer buffer, int offset, long targetDigest) {
+        session.refusedClOrdIds.addUnresolved(buffer, offset, targetDigest, getUnrecordedAliasLimit(session), outbox);
     }
 
     private static int getUnrecordedAliasLimit(SessionState session) {
@@ -450,11 +472,27 @@ final class RequestProcessor {
         UsedClOrdIds clOrdId = session.usedClOrdIds.select(buffer, offset, state.getFormat());
         Order order = clOrdId.findOrder(session.getOwnOrders());
         if (order == null && !clOrdId.isUsed()) {
-            order = session.getOwnOrders().findByFirstOrderId(session.refusedClOrdIds.findFirstOrderId(buffer, offset));
+            order = findRefusedOrder(session, session.refusedClOrdIds.findFirstOrderId(buffer, offset));
         }
         return order != null || clOrdId.isRecovered()
                 ? order
                 : session.getOwnOrders().findByAlias(session.unresolvedAliases.findTargetDigest(buffer, offset));
+    }
+
+    private boolean isUsed(SessionState session, DirectBuffer buffer, int offset) {
+        return session.usedClOrdIds.select(buffer, offset, state.getFormat()).isUsed();
+    }
+
+    /** Returns what {@link RefusedClOrdIds} has for the ClOrdID at {@code offset}, or 0 if that is used. */
+    private long findRefusedTarget(SessionState session, DirectBuffer buffer, int offset) {
+        return isUsed(session, buffer, offset) ? 0 : session.refusedClOrdIds.findFirstOrderId(buffer, offset);
+    }
+
+    private static @Nullable Order findRefusedOrder(SessionState session, long refusedTarget) {
+        OrderTable orders = session.getOwnOrders();
+        return UsedClOrdIds.isDigest(refusedTarget)
+                ? orders.findByAlias(refusedTarget)
+                : orders.findByFirstOrderId(refusedTarget);
     }
 
     private boolean isBeforeV4() {

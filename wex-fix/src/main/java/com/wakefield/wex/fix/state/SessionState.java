@@ -109,6 +109,10 @@ public final class SessionState {
         return gracePeriodStartNs;
     }
 
+    public boolean hasLostHistory() {
+        return hasLostHistory;
+    }
+
     public boolean hasReplayedDay() {
         return hasReplayedDay;
     }

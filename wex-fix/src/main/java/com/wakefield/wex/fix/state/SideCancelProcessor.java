@@ -57,7 +57,8 @@ final class SideCancelProcessor {
         }
         session.pendingRequests.add(input, 0, clOrdIdKey, 0, symbol);
         session.sideCancels.addRequest(requestId).isPartitionReplayed = !Booleans.decode(input.precedesReplay());
-        if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
+        // The answer to the marker also shows when the symbol's partition has been replayed.
+        if (clOrdIdKey != ClOrdIdSet.NO_KEY || Booleans.decode(input.precedesReplay())) {
             requests.forwardDigestMarker(session, input.clOrdId(), symbol);
         }
         startBatches(session, requestId, lists);
@@ -74,6 +75,18 @@ final class SideCancelProcessor {
                     session, pending, order -> !order.hasKnownTerms() && partitions.test(order.getPartition()));
             progress.isPartitionReplayed |= pending.request().symbol() != Symbols.ALL && !lists.isEmpty();
             startBatches(session, progress.requestId, lists);
+        }
+    }
+
+    /** The partition of {@code symbol} has been replayed, so its mass cancels have found all their orders. */
+    void onSymbolReplayed(SessionState session, long symbol) {
+        for (long requestId : session.sideCancels.getRequestIds()) {
+            if (requireNonNull(session.pendingRequests.find(requestId))
+                            .request()
+                            .symbol()
+                    == symbol) {
+                session.sideCancels.getProgress(requestId).isPartitionReplayed = true;
+            }
         }
     }
 

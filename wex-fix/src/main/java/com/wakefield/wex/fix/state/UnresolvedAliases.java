@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * The ClOrdIDs of cancels and replaces whose order had not been replayed yet. Each maps to the digest under which the
- * replay makes that order known.
+ * replay makes that order known. A session over its memory share adds them to {@link RefusedClOrdIds} instead.
  */
 final class UnresolvedAliases {
     private final LongTable targetDigestsByDigest;
@@ -17,12 +17,9 @@ final class UnresolvedAliases {
         targetDigestsByDigest = LongTable.createMap(arena, hashSeed);
     }
 
-    /** Adds the ClOrdID at {@code offset}, for the order that the one at {@code targetOffset} names. */
-    void add(DirectBuffer buffer, int offset, int targetOffset) {
-        long targetDigest = findTargetDigest(buffer, targetOffset);
-        targetDigestsByDigest.put(
-                UsedClOrdIds.computeDigest(buffer, offset),
-                targetDigest == 0 ? UsedClOrdIds.computeDigest(buffer, targetOffset) : targetDigest);
+    /** Adds the ClOrdID at {@code offset}. */
+    void add(DirectBuffer buffer, int offset, long targetDigest) {
+        targetDigestsByDigest.put(UsedClOrdIds.computeDigest(buffer, offset), targetDigest);
         hasEntries = true;
     }
 
