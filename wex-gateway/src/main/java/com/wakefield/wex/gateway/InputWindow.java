@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.LoginInputs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -167,11 +169,13 @@ final class InputWindow {
 
     private void appendInput(ReplicaLink primary, int slotOffset) {
         MutableDirectBuffer buffer = inputs.getBuffer();
-        if (frame.wrap(buffer, slotOffset).getType() == OrderInputEncoder.TEMPLATE_ID) {
-            orderEncoder
-                    .wrap(buffer, slotOffset + Frame.HEADER_LENGTH)
-                    .queuedUs(Requests.toQueuedUs(batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)));
+        long queuedNs = batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET);
+        Frame input = frame.wrap(buffer, slotOffset);
+        if (input.getType() == OrderInputEncoder.TEMPLATE_ID) {
+            orderEncoder.wrap(buffer, slotOffset + Frame.HEADER_LENGTH).queuedUs(Requests.toQueuedUs(queuedNs));
+        } else if (input.getType() == LoginInputEncoder.TEMPLATE_ID) {
+            input = LoginInputs.addDelay(input, queuedNs);
         }
-        primary.getConnection().appendFrames(buffer, slotOffset, frame.getLength());
+        primary.getConnection().appendFrames(input.getBuffer(), input.getOffset(), input.getLength());
     }
 }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.protocol.LoginInputs;
+import org.agrona.DirectBuffer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -7,7 +9,6 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.HeldLoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
@@ -101,7 +102,7 @@ final class PartitionLogins {
     void shareInputs(Connection peer, long startNs) {
         for (UnsavedInput input : unsavedInputs.values()) {
             if (input.acceptanceNs != NOT_SHARED && input.acceptanceNs >= startNs) {
-                UnsafeBuffer copy = copyWithAge(input);
+                DirectBuffer copy = copyWithAge(input);
                 peer.append(new HeldLoginEncoder(), copy, 0, copy.capacity()).partition(partition.getIndex());
             }
         }
@@ -121,11 +122,15 @@ final class PartitionLogins {
         }
     }
 
-    /** Keeps the input of a login whose connection has closed, because it sets the session's grace period. */
+    /**
+     * Keeps the input of a login whose connection has closed, because it sets the session's grace period. One that was
+     * forwarded is forwarded again: if its number is stale, only the closed form has that effect.
+     */
     void retainInput(LoginId login) {
         UnsavedInput input = unsavedInputs.get(login);
         if (input != null) {
             input.closed = true;
+            input.linkSequence = NOT_FORWARDED;
         }
     }
 
@@ -216,13 +221,9 @@ final class PartitionLogins {
         }
     }
 
-    private UnsafeBuffer copyWithAge(UnsavedInput input) {
-        UnsafeBuffer copy = new UnsafeBuffer(new byte[input.frame.capacity()]);
-        copy.putBytes(0, input.frame, 0, copy.capacity());
+    private DirectBuffer copyWithAge(UnsavedInput input) {
         long ageMs = NANOSECONDS.toMillis(loop.getNowNs() - input.submissionNs);
-        new LoginInputEncoder().wrap(copy, Frame.HEADER_LENGTH).closedAgeMs((int)
-                Math.min(Integer.MAX_VALUE, ageMs + 1));
-        return copy;
+        return LoginInputs.copyWithAge(new Frame().wrap(input.frame, 0), ageMs + 1).getBuffer();
     }
 
     private void sendPresence(LoginId login, boolean connected) {

@@ -157,7 +157,6 @@ class GracePeriodTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 347, message = "CANCELED")
     void shouldApplyTheSettingOfARestartedClientAtAGatewayThatHasNotServedIt() {
         restartClientDuringOutage(1);
 

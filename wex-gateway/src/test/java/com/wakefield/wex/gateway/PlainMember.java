@@ -14,7 +14,7 @@ import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import java.util.List;
 
-/** A member without the client library: it stays at the first gateway and resends nothing. */
+/** A member without the client library: it stays at one gateway and resends nothing. */
 final class PlainMember {
     private final TestExchange exchange;
     private final RawConnection connection;
@@ -25,8 +25,12 @@ final class PlainMember {
     }
 
     PlainMember(TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs) {
+        this(exchange, session, loginNumber, cancelOnDisconnectMs, 0);
+    }
+
+    PlainMember(TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs, int gatewayIndex) {
         this.exchange = exchange;
-        this.connection = exchange.authenticate(session);
+        this.connection = exchange.authenticate(session, gatewayIndex);
         connection.send(Frames.encode(
                 new LoginEncoder(),
                 login -> login.tradingDay(TestExchange.TRADING_DAY)

@@ -255,9 +255,13 @@ final class TestExchange implements AutoCloseable {
 
     /** Authenticates at the first gateway, without logging in. */
     RawConnection authenticate(int session) {
+        return authenticate(session, 0);
+    }
+
+    RawConnection authenticate(int session, int gatewayIndex) {
         RawConnection peer = RawConnection.connect(
                 simulation.startProcess("member").getLoop(),
-                getGatewayEndpoints().get(0),
+                getGatewayEndpoints().get(gatewayIndex),
                 getCredentials(session));
         waitUntil(peer::isOpen);
         return peer;

@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
@@ -12,7 +14,7 @@ import java.util.TreeMap;
 /**
  * For each session, the time of its current login, and the first login that its current client has had in this
  * partition. Any lower login number was another client's here, even if a gateway accepted it from this client while the
- * partition was down.
+ * partition was down. Such a login cannot become the current one, but it can still set the grace period.
  */
 final class ClientLogins {
     private static final long NO_CLIENT_ID = 0;
@@ -20,18 +22,51 @@ final class ClientLogins {
 
     record FirstLogin(long clientId, int loginNumber) {}
 
+    /** An accepted login that is newer than the current one, and whose number proved stale after it had closed. */
+    record StaleLogin(long loginToken, long timestampNs, int gracePeriodMs) {}
+
+    private final NavigableMap<Integer, StaleLogin> staleLoginsBySession = new TreeMap<>();
     private final Map<Integer, FirstLogin> loginsBySession = new TreeMap<>();
     private final Map<Integer, Long> loginTimestampsBySession = new TreeMap<>();
 
     /** Call this for each login that has become the current one of its session. */
     void onLogin(LoginInputDecoder login, long timestampNs) {
-        loginTimestampsBySession.put(login.session(), timestampNs - MILLISECONDS.toNanos(login.closedAgeMs()));
+        long loginTimestampNs = computeLoginTimestampNs(login, timestampNs);
+        loginTimestampsBySession.put(login.session(), loginTimestampNs);
+        StaleLogin stale = staleLoginsBySession.get(login.session());
+        if (stale != null && (login.closedAgeMs() == 0 || stale.timestampNs() <= loginTimestampNs)) {
+            staleLoginsBySession.remove(login.session());
+        }
         FirstLogin first = loginsBySession.get(login.session());
         if (login.clientId() == NO_CLIENT_ID) {
             loginsBySession.remove(login.session());
         } else if (first == null || first.clientId() != login.clientId()) {
             loginsBySession.put(login.session(), new FirstLogin(login.clientId(), login.loginNumber()));
         }
+    }
+
+    /** Call this for each other login. A client's own lower number is an earlier login, whatever its age says. */
+    void onStaleLogin(LoginInputDecoder login, long timestampNs) {
+        int session = login.session();
+        long loginTimestampNs = computeLoginTimestampNs(login, timestampNs);
+        StaleLogin previous = staleLoginsBySession.get(session);
+        if (login.closedAgeMs() != 0
+                && (login.clientId() == NO_CLIENT_ID || login.clientId() != getFirstLogin(session).clientId())
+                && loginTimestampNs > (previous == null ? getLoginTimestampNs(session) : previous.timestampNs())) {
+            staleLoginsBySession.put(
+                    session, new StaleLogin(login.loginToken(), loginTimestampNs, login.cancelOnDisconnectMs()));
+        }
+    }
+
+    @Nullable
+    StaleLogin findStaleLogin(int session) {
+        return staleLoginsBySession.get(session);
+    }
+
+    /** Returns the lowest session above {@code previousSession} that has a {@link StaleLogin}, or -1. */
+    int findNextStaleLoginSession(int previousSession) {
+        Integer session = staleLoginsBySession.isEmpty() ? null : staleLoginsBySession.higherKey(previousSession);
+        return session == null ? -1 : session;
     }
 
     /** Both fields are 0 if the current login of {@code session} has no client ID. */
@@ -56,6 +91,13 @@ final class ClientLogins {
             output.writeLong(entry.getValue().clientId());
             output.writeInt(entry.getValue().loginNumber());
         }
+        output.writeInt(staleLoginsBySession.size());
+        for (Map.Entry<Integer, StaleLogin> entry : staleLoginsBySession.entrySet()) {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue().loginToken());
+            output.writeLong(entry.getValue().timestampNs());
+            output.writeInt(entry.getValue().gracePeriodMs());
+        }
     }
 
     void readFrom(DataInput input) throws IOException {
@@ -65,5 +107,13 @@ final class ClientLogins {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             loginsBySession.put(input.readInt(), new FirstLogin(input.readLong(), input.readInt()));
         }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            staleLoginsBySession.put(
+                    input.readInt(), new StaleLogin(input.readLong(), input.readLong(), input.readInt()));
+        }
+    }
+
+    private static long computeLoginTimestampNs(LoginInputDecoder login, long entryTimestampNs) {
+        return entryTimestampNs - MILLISECONDS.toNanos(login.closedAgeMs());
     }
 }

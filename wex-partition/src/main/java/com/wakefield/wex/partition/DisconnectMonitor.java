@@ -1,5 +1,11 @@
 package com.wakefield.wex.partition;
 
+import org.jspecify.annotations.Nullable;
+import org.agrona.concurrent.UnsafeBuffer;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.partition.ClientLogins.StaleLogin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
@@ -25,6 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A cancel that is due waits while the session may be connected after all: while a later login is on its way into
  * the journal, and while a gateway may be looking for this primary.
+ *
+ * <p>The grace period of a {@link StaleLogin} replaces that of the current login, unless that is still connected.
  */
 final class DisconnectMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DisconnectMonitor.class);
@@ -42,6 +50,7 @@ final class DisconnectMonitor {
     private final Timer pollTimer;
     private final Long2ObjectHashMap<Presence> presencesByLoginToken = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<Disconnection> disconnectionsBySession = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<StaleLogin> dismissedLoginsBySession = new Int2ObjectHashMap<>();
 
     /** Until then, a gateway that has not reached this primary yet may have any login. */
     private long gatewayDeadlineNs;
@@ -68,6 +77,7 @@ final class DisconnectMonitor {
         presencesByLoginToken.clear();
         gatewayDeadlineNs = loop.getNowNs() + ConnectionOptions.INTERNAL.idleTimeoutNs();
         disconnectionsBySession.clear();
+        dismissedLoginsBySession.clear();
         if (replica.getServingRole() == ReplicaRole.PRIMARY) {
             pollTimer.schedule(POLL_INTERVAL_NS);
         } else {
@@ -117,18 +127,48 @@ final class DisconnectMonitor {
             return;
         }
         presencesByLoginToken.values().removeIf(presence -> presence.expiryNs() <= loop.getNowNs());
-        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
-        for (int session = engine.findNextCancelOnDisconnectSession(0);
-                session > 0;
-                session = engine.findNextCancelOnDisconnectSession(session)) {
+        PartitionState state = replica.getDrainedStateMachine();
+        MatchingEngine engine = state.getEngine();
+        for (int session = findNextSession(state, 0); session > 0; session = findNextSession(state, session)) {
             Presence presence = presencesByLoginToken.get(engine.getLoginToken(session));
             if (presence != null && presence.isConnected()) {
                 disconnectionsBySession.remove(session);
-            } else if (cancelOrdersIfDue(engine, session)) {
+                dismissStaleLogin(state, session);
+            } else if (cancelOrdersIfDue(engine, session, findStaleLogin(state, session))) {
                 pollTimer.schedule(CANCEL_INTERVAL_NS);
                 return;
             }
         }
+    }
+
+    /** Returns the lowest session above {@code previousSession} that may have a grace period, or -1. */
+    private static int findNextSession(PartitionState state, int previousSession) {
+        int session = state.getEngine().findNextCancelOnDisconnectSession(previousSession);
+        int staleSession = state.getClientLogins().findNextStaleLoginSession(previousSession);
+        return session < 0 || staleSession < 0 ? Math.max(session, staleSession) : Math.min(session, staleSession);
+    }
+
+    /** Omits a stale login whose dismissal is journaled but not yet applied. */
+    private @Nullable StaleLogin findStaleLogin(PartitionState state, int session) {
+        StaleLogin login = state.getClientLogins().findStaleLogin(session);
+        return login == null || login.equals(dismissedLoginsBySession.get(session)) ? null : login;
+    }
+
+    /** Journals the current login again, which makes it the newest and has no other effect. */
+    private void dismissStaleLogin(PartitionState state, int session) {
+        StaleLogin login = findStaleLogin(state, session);
+        if (login == null) {
+            return;
+        }
+        dismissedLoginsBySession.put(session, login);
+        LoginInputEncoder encoder = new LoginInputEncoder();
+        UnsafeBuffer input = Frame.allocate(encoder);
+        encoder.session(session)
+                .loginNumber(state.getEngine().getLoginNumber(session))
+                .loginToken(state.getEngine().getLoginToken(session))
+                .clientId(state.getClientLogins().getFirstLogin(session).clientId())
+                .cancelOnDisconnectMs(state.getEngine().getGracePeriodMs(session));
+        sequencer.appendOwnInput(input);
     }
 
     private boolean mayBeConnected(int session, int minLoginNumber) {
@@ -138,13 +178,17 @@ final class DisconnectMonitor {
                                 presence -> presence.session() == session && presence.loginNumber() >= minLoginNumber);
     }
 
-    private boolean cancelOrdersIfDue(MatchingEngine engine, int session) {
-        long loginToken = engine.getLoginToken(session);
+    private boolean cancelOrdersIfDue(MatchingEngine engine, int session, @Nullable StaleLogin staleLogin) {
+        long loginToken = staleLogin == null ? engine.getLoginToken(session) : staleLogin.loginToken();
+        int gracePeriodMs = staleLogin == null ? engine.getGracePeriodMs(session) : staleLogin.gracePeriodMs();
+        if (gracePeriodMs == CancelOnDisconnect.OFF) {
+            return false;
+        }
         long mark = engine.getHighestOrderId(session);
         int orderCount = engine.getOpenOrderCount(session);
         Disconnection disconnection = disconnectionsBySession.get(session);
         if (disconnection == null || disconnection.loginToken() != loginToken) {
-            long deadlineNs = loop.getNowNs() + MILLISECONDS.toNanos(engine.getGracePeriodMs(session));
+            long deadlineNs = loop.getNowNs() + MILLISECONDS.toNanos(gracePeriodMs);
             disconnectionsBySession.put(session, new Disconnection(loginToken, deadlineNs, 0));
             return false;
         }
@@ -159,7 +203,7 @@ final class DisconnectMonitor {
         LOG.info(
                 "session {} did not return within {} ms; canceling its {} orders",
                 session,
-                engine.getGracePeriodMs(session),
+                gracePeriodMs,
                 orderCount);
         return true;
     }

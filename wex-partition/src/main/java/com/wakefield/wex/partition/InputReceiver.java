@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.LoginInputs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.protocol.Booleans;
@@ -98,7 +99,8 @@ final class InputReceiver {
         append(orderCopy);
     }
 
-    void onLoginInput(Frame input) {
+    void onLoginInput(Frame receivedInput) {
+        Frame input = LoginInputs.addDelay(receivedInput, loop.getNowNs() - Math.min(loop.getNowNs(), expectedArrivalNs));
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
         long wallClockNs = loop.getClock().getWallClockNs();

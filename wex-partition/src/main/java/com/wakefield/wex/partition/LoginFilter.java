@@ -10,7 +10,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Makes a primary journal without effect a login that another client's has overtaken while it was on its way. */
 final class LoginFilter {
-    private record Arrival(long clientId, long timeNs) {}
+    private record Arrival(long loginToken, long clientId, long timeNs) {}
 
     private final Replica<PartitionState> replica;
     private final LoginInputEncoder staleEncoder = new LoginInputEncoder();
@@ -30,7 +30,7 @@ final class LoginFilter {
             return staleInput;
         }
         if (login.closedAgeMs() == 0 && login.loginNumber() != 0) {
-            arrivalsBySession.put(login.session(), new Arrival(login.clientId(), nowNs));
+            arrivalsBySession.put(login.session(), new Arrival(login.loginToken(), login.clientId(), nowNs));
         }
         return input;
     }
@@ -50,7 +50,7 @@ final class LoginFilter {
         }
         Arrival arrival = arrivalsBySession.get(login.session());
         ClientLogins logins = replica.getStateMachine().getClientLogins();
-        return (arrival != null && isSuccessor(login, arrival.clientId(), nowNs - arrival.timeNs()))
+        return (arrival != null && arrival.loginToken() != login.loginToken() && isSuccessor(login, arrival.clientId(), nowNs - arrival.timeNs()))
                 || isSuccessor(
                         login,
                         logins.getFirstLogin(login.session()).clientId(),

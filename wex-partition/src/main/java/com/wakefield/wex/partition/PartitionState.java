@@ -191,6 +191,8 @@ final class PartitionState implements StateMachine {
     private void onLogin(LoginInputDecoder login, long timestampNs) {
         if (getEngine().getLoginToken(login.session()) == login.loginToken()) {
             clientLogins.onLogin(login, timestampNs);
+        } else {
+            clientLogins.onStaleLogin(login, timestampNs);
         }
         if (listener != null) {
             listener.onLogin(login.session());

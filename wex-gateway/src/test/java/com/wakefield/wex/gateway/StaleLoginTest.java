@@ -1,0 +1,158 @@
+package com.wakefield.wex.gateway;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The grace period of a login that gateway 1 accepts with a stale number while all partitions are down. */
+class StaleLoginTest {
+    private static final int OWNER_LOGIN_NUMBER = 5;
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION, 1);
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000, true", "5000, 0, false"})
+    void shouldApplyTheSettingOfAClosedStaleLogin(int ownerPeriodMs, int stalePeriodMs, boolean isCanceled) {
+        PlainMember owner = enterOrder(ownerPeriodMs);
+        pausePartitions();
+        owner.getConnection().close();
+
+        logInAndClose(1, stalePeriodMs, 1);
+        resumePartitions(8_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5000, true", "5000, 0, false"})
+    void shouldKeepTheSettingAcrossAFailover(int ownerPeriodMs, int stalePeriodMs, boolean isCanceled) {
+        PlainMember owner = enterOrder(ownerPeriodMs);
+        pausePartitions();
+        owner.getConnection().close();
+        logInAndClose(1, stalePeriodMs, 1);
+        resumePartitions(2_000);
+
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000, false", "1000, 0, true"})
+    void shouldKeepTheSettingOfAnOwnerThatIsStillConnected(int ownerPeriodMs, int stalePeriodMs, boolean isCanceled) {
+        PlainMember owner = enterOrder(ownerPeriodMs);
+        pausePartitions();
+        logInAndClose(1, stalePeriodMs, 1);
+        resumePartitions(3_000);
+        owner.enterOrder(ACME);
+        assertThat(dropCopy.getReportTypes()).doesNotContain(CANCELED);
+
+        owner.getConnection().close();
+        exchange.runForMs(3_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0, false", "0, 1000, true"})
+    void shouldPreferTheSettingOfALaterLogin(int stalePeriodMs, int laterPeriodMs, boolean isCanceled) {
+        enterOrder(0).getConnection().close();
+        pausePartitions();
+        logInAndClose(1, stalePeriodMs, 1);
+
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, laterPeriodMs, 0);
+        resumePartitions(8_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @Test
+    void shouldApplyTheSettingAfterAHeldLoginWithAHigherNumber() {
+        enterOrder(0).getConnection().close();
+        pausePartitions();
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, 0, 0);
+
+        logInAndClose(1, 1_000, 1);
+        resumePartitions(8_000);
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
+    /** The primaries respond but save nothing, so both logins are forwarded while they are connected. */
+    @Test
+    void shouldApplyTheSettingOfAStaleLoginThatWasForwardedWhileItWasConnected() {
+        enterOrder(0).getConnection().close();
+        stallBackups();
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, 0, 0);
+
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, 1_000, 1);
+        exchange.runForMs(12_000);
+
+        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
+    }
+
+    /** After a short cut the closed login arrives on the same link, and after a long one it is resent. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void shouldNotTakeADelayedEarlierLoginForALaterOne(int extraCutMs) {
+        enterOrder(0).getConnection().close();
+        NodeConfig gateway = exchange.getGateway(0);
+        stallBackups();
+        PlainMember earlier = new PlainMember(exchange, 1, OWNER_LOGIN_NUMBER + 1, 3_000, 0);
+        exchange.cutLinks(gateway, exchange.getConfig().nodes());
+        earlier.getConnection().close();
+        exchange.runForMs(1);
+        logInAndClose(OWNER_LOGIN_NUMBER + 2, 0, 1);
+
+        exchange.runForMs(extraCutMs);
+        exchange.getSimulation().getNetwork().heal();
+        exchange.runForMs(12_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    private PlainMember enterOrder(int gracePeriodMs) {
+        PlainMember member = new PlainMember(exchange, 1, OWNER_LOGIN_NUMBER, gracePeriodMs);
+        member.enterOrder(ACME);
+        return member;
+    }
+
+    private void logInAndClose(int loginNumber, int gracePeriodMs, int gatewayIndex) {
+        new PlainMember(exchange, 1, loginNumber, gracePeriodMs, gatewayIndex)
+                .getConnection()
+                .close();
+        exchange.runForMs(100);
+    }
+
+    private void stallBackups() {
+        for (int partition : List.of(0, 1)) {
+            for (NodeConfig backup : exchange.getBackups(partition)) {
+                exchange.getProcess(backup).getHost().getDisk("data").stallSyncs(SECONDS.toNanos(2));
+            }
+        }
+    }
+
+    private void pausePartitions() {
+        List.of(0, 1).forEach(exchange::pausePartition);
+    }
+
+    private void resumePartitions(int durationMs) {
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.runForMs(durationMs);
+    }
+}
