@@ -1,5 +1,8 @@
 package com.wakefield.wex.gateway;
 
+import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.gateway.TestExchange.TRADING_DAY;
@@ -134,7 +137,6 @@ class GracePeriodTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 122, message = "CANCELED")
     void shouldApplyTheSettingOfALoginIfThePartitionReturnsBeforeAnyGateway() {
         enterOrder(1_000);
         exchange.pausePartition(0);
@@ -147,6 +149,74 @@ class GracePeriodTest {
         exchange.runForMs(8_000);
 
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 122, message = "CANCELED")
+    void shouldApplyTheSettingOfALoginIfOnlyAGatewayWithoutItsCopyReturns() {
+        enterOrder(1_000);
+        exchange.getProcess(exchange.getGateway(1)).crash();
+        exchange.pausePartition(0);
+        new PlainMember(exchange, 1, 2, 0);
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.resumePartition(0);
+        exchange.start(exchange.getGateway(1));
+        exchange.runForMs(8_000);
+        exchange.start(exchange.getGateway(0));
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldCancelBeforeALoginThatFollowsTheGracePeriodAtAPrimaryWithoutGateways() {
+        enterOrder(1_000);
+        failOverWithoutGateways();
+
+        exchange.start(exchange.getGateway(0));
+        PlainMember nextLogin = new PlainMember(exchange, 1, 2, 0);
+        exchange.runForMs(100);
+
+        assertThat(nextLogin.getReports()).extracting(ReportDecoder::reportType).contains(CANCELED);
+    }
+
+    @Test
+    void shouldCancelBeforeTheFirstOrderAtAPrimaryWithoutGateways() {
+        enterOrder(1_000);
+        TestMember seller = exchange.logIn(2, 1);
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.getProcess(exchange.getGateway(1)).pause();
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.runForMs(8_000);
+
+        exchange.getProcess(exchange.getGateway(1)).resume();
+        for (int orderId = 1; orderId <= 1_000; orderId++) {
+            seller.enter(orderId, ACME, Side.SELL, 1);
+            exchange.runForMs(1);
+        }
+
+        assertThat(seller.getReportTypes()).contains(ACCEPTED).doesNotContain(FILLED);
+    }
+
+    @Test
+    void shouldCancelSoonAfterAnIdleGatewayReachesAPrimaryWithoutGateways() {
+        enterOrder(1_000);
+        dropCopy.getProcess().crash();
+        NodeConfig crashedPrimary = exchange.getPrimary(0);
+        failOverWithoutGateways();
+
+        exchange.start(exchange.getGateway(0));
+        exchange.runForMs(500);
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        // A new primary would start the grace period anew, unless the cancel is saved.
+        exchange.start(crashedPrimary);
+        exchange.runForMs(2_000);
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.start(exchange.getGateway(0));
+        TestMember member = exchange.logIn(1, 0);
+        exchange.waitUntil(member.getSession()::isCaughtUp);
+
+        assertThat(member.getReportTypes()).contains(CANCELED);
     }
 
     @Test
@@ -266,6 +336,13 @@ class GracePeriodTest {
         gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
         gateways.forEach(exchange::start);
         exchange.resumePartition(0);
+        exchange.runForMs(8_000);
+    }
+
+    private void failOverWithoutGateways() {
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.getProcess(exchange.getGateway(1)).crash();
+        exchange.getProcess(exchange.getPrimary(0)).crash();
         exchange.runForMs(8_000);
     }
 

@@ -47,6 +47,7 @@ final class DisconnectMonitor {
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
+    private final PostponedCancels postponedCancels;
     private final Timer pollTimer;
     private final Long2ObjectHashMap<Presence> presencesByLoginToken = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<Disconnection> disconnectionsBySession = new Int2ObjectHashMap<>();
@@ -69,6 +70,7 @@ final class DisconnectMonitor {
         this.loop = loop;
         this.replica = replica;
         this.sequencer = sequencer;
+        this.postponedCancels = new PostponedCancels(loop, sequencer);
         this.pollTimer = loop.createTimer(this::pollSessions);
     }
 
@@ -78,6 +80,7 @@ final class DisconnectMonitor {
         gatewayDeadlineNs = loop.getNowNs() + ConnectionOptions.INTERNAL.idleTimeoutNs();
         disconnectionsBySession.clear();
         dismissedLoginsBySession.clear();
+        postponedCancels.onServingRoleChange();
         if (replica.getServingRole() == ReplicaRole.PRIMARY) {
             pollTimer.schedule(POLL_INTERVAL_NS);
         } else {
@@ -116,6 +119,17 @@ final class DisconnectMonitor {
                 : presence);
     }
 
+    void onGatewayConnected() {
+        postponedCancels.onGatewayConnected();
+    }
+
+    /** Call this before each message of a gateway is handled. */
+    void onGatewayFrame(Frame frame) {
+        if (!postponedCancels.isEmpty() && replica.canAppend(replica.getServingEpoch())) {
+            postponedCancels.onGatewayInput(frame);
+        }
+    }
+
     /** Every gateway of the cluster has opened a link, on which its logins follow. */
     void onAllGatewaysConnected() {
         gatewayDeadlineNs = Math.min(gatewayDeadlineNs, loop.getNowNs() + DETOUR_TIMEOUT_NS);
@@ -126,6 +140,7 @@ final class DisconnectMonitor {
         if (!replica.canAppend(replica.getServingEpoch())) {
             return;
         }
+        postponedCancels.poll();
         presencesByLoginToken.values().removeIf(presence -> presence.expiryNs() <= loop.getNowNs());
         PartitionState state = replica.getDrainedStateMachine();
         MatchingEngine engine = state.getEngine();
@@ -199,7 +214,7 @@ final class DisconnectMonitor {
             return false;
         }
         disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));
-        sequencer.appendOwnInput(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
+        postponedCancels.submitCancel(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
         LOG.info(
                 "session {} did not return within {} ms; canceling its {} orders",
                 session,

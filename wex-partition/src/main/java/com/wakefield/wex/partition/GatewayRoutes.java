@@ -84,6 +84,7 @@ final class GatewayRoutes {
         }
         routesByLinkId.put(openLink.linkId(), new Route(connection, openLink.openNumber(), openLink.firstHop()));
         currentConnections.add(connection);
+        disconnectMonitor.onGatewayConnected();
         if (routesByLinkId.size() >= gatewayCount) {
             disconnectMonitor.onAllGatewaysConnected();
         }

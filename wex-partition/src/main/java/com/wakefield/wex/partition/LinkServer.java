@@ -242,6 +242,7 @@ final class LinkServer implements Acceptor {
             if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 gatewayRoutes.onOpenLink(connection, frame.decode(new OpenLinkDecoder()));
             }
+            disconnectMonitor.onGatewayFrame(frame);
             link.onFrame(frame);
         }
     }
