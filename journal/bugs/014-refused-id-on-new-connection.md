@@ -12,7 +12,12 @@ Status: open.
 Otherwise it precedes the gateway's next login, also across an outage. That fixes the reported case. A superseded login's mark has no effect, because it
 could refuse the new orders of a standby.
 
-The ID can still be accepted if the gateway fails before the mark is saved, or if a login at another gateway is sequenced first.
+From 100 ms into an outage, the gateway also keeps its unsaved marks like [held logins](122-login-setting-misses-partition.md). It sends them to the other gateways in the loop iteration of the
+refusal, and each gateway writes them to its file 50 ms later. Every gateway forwards its copies before any login. So a refusal in an outage survives the failure of
+its gateway, a move to another one, and a restart of all.
+
+The ID can still be accepted if the new login is sequenced before the mark or any copy of it. That needs a gateway that is cut off from its peers too, or that fails
+or is left before the mark has gone: in an overload, or in about the first 150 ms of an outage.
 The client library never resends such an ID, and the FIX gateway resends no order.
 
 **Proof that the rest excludes a prompt `BUSY`.** Let both backups lag, as in the brief's surge, so that nothing can be saved for 100 ms. Take two runs:
@@ -39,14 +44,16 @@ A third prototype waited for the mark only while the primary accepted inputs, an
 It was not kept. With a healthy partition, a gateway gives `BUSY` only to an order that is already 5 ms old, so any wait is past the limit. For the rate limit it would fit,
 but that leaves the case in which nothing is saved, and the expected failure still failed.
 
-What remains is more than the proven case. The proof needs a gateway whose disk and peers are unavailable too, or that does not restart. Left to try: storing the mark like a
-[held login](122-login-setting-misses-partition.md), in the gateway's file and at its peers. Unless `BUSY` waits for that, a gateway that fails at once still loses it.
+The proof extends to the peers: a cut of the gateway from all nodes is not noticed within 5 ms. Copying every mark of an overload to the peers would narrow the rest, but each
+gateway would then forward every session's marks to a partition that already refuses orders.
 
 Two other designs were not built. A login could raise the mark past a range that the previous one had reserved, but a client with its own counter would
 then get `DUPLICATE` for new orders. A login could name the highest ID sent, but a client that knows it can already resend with `queuedUs` 65,534.
 
 **Test.** In `GatewayRefusalTest`, `shouldNotAcceptAnIdThatWasRefusedInAnOutage`, `shouldNotAcceptARateLimitedIdAfterItsGatewayHasCrashed` and
-`shouldNotUseUpTheIdOfAHeldMassCancelForALaterRefusal` pass. `shouldNotAcceptARefusedIdOnANewConnection` is an expected failure.
+`shouldNotUseUpTheIdOfAHeldMassCancelForALaterRefusal` pass. So do `shouldNotAcceptARefusedIdOnANewConnection` and the three cases after it.
+`shouldNotAcceptAnIdThatAGatewayRefusedWhileItWasCutOffFromAllNodes` is an expected failure.
 
 **Cost.** A new journal input of 20 bytes, at most one per refusal. In the simulator, a rate-limited order adds 68 bytes to the journal if it
 comes alone, and 1.6 in batches of 50. A cancel of an unknown order, which no rate limit stops, adds 72 and 13.
+While orders are refused in an outage, each gateway rewrites its file up to 20 times a second for each partition that is down, and afterwards journals one mark for each session.

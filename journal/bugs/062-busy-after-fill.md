@@ -12,8 +12,9 @@ Status: open.
 `UNAVAILABLE`. That fixes the reported case, and bugs 215 and 240. A `BUSY` that is only delayed on the member's connection is now true too,
 because the gateway journals a mark and the copy is refused as well ([bug 14](014-refused-id-on-new-connection.md)).
 
-What remains is a later login that is sequenced before that mark: in the first 330 ms of a cut, or while the first gateway has no credit. Bug 14 has the
-proof that this excludes a prompt `BUSY`, and the measured attempts. A cut from every node is exactly the proven case. If the gateway still reaches its peers, giving them the mark is left to try. The client library is not affected, because it closes a connection before it logs in on the next.
+What remains is a later login that is sequenced before that mark: in about the first 150 ms of a cut, after which a peer forwards it, in the first 330 ms of a cut from the peers too, or while the first gateway has no credit. Bug 14 has the
+proof that this excludes a prompt `BUSY`, and the measured attempts. A cut from every node is exactly the proven case.
+The client library is not affected, because it closes a connection before it logs in on the next.
 
 **Test.** In `GatewayRefusalTest`, `shouldAnswerUnavailableWhileCutOffFromALaterLogin` and `shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed` pass.
 `shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted` now also cuts the gateway off, and is an expected failure.

@@ -1,6 +1,6 @@
 # Bug 122: A login's grace period never reaches a partition that was down
 
-Status: open. The setting is no longer lost, but it arrives only with a gateway.
+Status: open. The setting is no longer lost, but it arrives only with a gateway that has a copy.
 
 **Found by.** An independent tester of the native protocol.
 
@@ -12,18 +12,22 @@ Status: open. The setting is no longer lost, but it arrives only with a gateway.
 partition that has not confirmed it. Within 50 ms it also gives a copy to every other gateway, which stores it too. After a restart, any of them
 forwards it with its age, so it cannot fence a later login. A file was chosen over another partition's journal, because no other partition need be up.
 
-**What remains.** If the partition returns while every gateway with a copy is down, it applies the earlier login's setting. So it can cancel orders
-after 3 s, or the earlier period if that is longer, although the last login asked to keep them. A cancel that only the last login asked for waits for such a gateway.
-A gateway whose disk fails or stalls has its copy only in memory.
+A new primary that no gateway has reached postpones the cancels that become due. It journals each before the first request or login that is newer than it, or
+250 ms after the first gateway's link opens. So only a held login from before the deadline averts a cancel, and the orders cannot trade meanwhile.
 
-**Why that remains.** It is a trade-off against the documented 3 s. Take two runs. In the first, the member logs in without a grace period during the outage, and then
-all gateways fail. In the second it does not log in. The replicas receive the same bytes in both, and have promised to cancel in the second. So they cancel in the first,
-unless they ask a partition that was up. That is left to try: partitions have no links to each other. So is postponing the cancel until a gateway has
-connected, since nothing trades until then. It would have to precede that gateway's first order, and that gateway may lack a copy.
+**What remains.** If the partition serves a gateway without a copy while every gateway with one is down, it applies the earlier login's setting. So it can cancel orders
+after 3 s, or the earlier period if that is longer, although the last login asked to keep them. A cancel that only the last login asked for waits for a gateway with a copy.
+A held login whose number is [stale](347-stale-login-in-an-outage.md) does not avert a postponed cancel. A gateway whose disk fails or stalls has its copy only in memory.
+
+**Why that remains.** Take two runs in which the partition and gateway B are down. In the first, the member logs in at gateway A without a grace period. In the second it does not log in.
+Then A fails, the partition and B return, and another member sends a crossing order through B. The replicas and B have received the same bytes in both runs, and
+have promised to cancel in the second. So they cancel in the first, unless they stop trading until A returns, or ask a partition that was up. None need be up.
 
 **Test.** `HeldLoginFileTest`, and in `GracePeriodTest` `shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown`,
 `shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown` and
 `shouldApplyTheSettingOfALoginAfterAllGatewaysFailedWhileThePartitionWasDown` pass.
-`shouldApplyTheSettingOfALoginIfThePartitionReturnsBeforeAnyGateway` is an expected failure.
+So do `shouldApplyTheSettingOfALoginIfThePartitionReturnsBeforeAnyGateway` and the three cases whose names end in `APrimaryWithoutGateways`.
+`shouldApplyTheSettingOfALoginIfOnlyAGatewayWithoutItsCopyReturns` is an expected failure.
 
 **Cost.** Such a login waits for two syncs at its gateway, for at most 500 ms. Each gateway journals its copy, and has one more thread.
+While no gateway has reached a new primary, the feeds show orders whose grace period has ended. If that primary fails too, the next one starts the period anew.

@@ -1,6 +1,6 @@
 # Bug 347: A restarted client's login in an outage never sets its grace period
 
-Status: open. The reported case is fixed.
+Status: fixed.
 
 **Found by.** An independent tester.
 
@@ -8,12 +8,17 @@ Status: open. The reported case is fixed.
 
 **Cause.** No partition could reject the stale number. The one that returned ignored the login, and had no connection to tell.
 
-**Partial fix.** While no primary responds, a gateway rejects a number that a partition has reported as used. The client then logs in with a higher one.
+**Fix.** While no primary responds, a gateway rejects a number that a partition has reported as used. For any other, the partition now keeps the grace period of a closed
+stale login that is newer than the current one, in its replicated state. That login fences nobody. If the primary finds the current login connected, it
+journals that one again, which discards the stale one. So a standby keeps both its session and its setting.
 
-**What remains.** A gateway knows only the numbers that it has seen confirmed since its start. The partition could apply a closed stale login all the same, but that
-would fence a host that is connected with a higher number, or change its setting, so it was not built. Gateways could exchange their numbers, which is left to try.
+Two clients' logins are ordered by their ages. An age now includes the time in the gateway's window and on the link to the primary. Without that, a delayed earlier
+login replaced a later one's setting. A peer's copy lacks only its time on the wire between the two gateways.
+A login that closes after it was forwarded is forwarded again as closed, and no longer counts as its own successor.
 
-**Test.** In `GracePeriodTest`, `shouldApplyTheSettingOfARestartedClientWhileAllPartitionsAreDown` passes.
-`shouldApplyTheSettingOfARestartedClientAtAGatewayThatHasNotServedIt` is an expected failure.
+Exchanging login numbers between gateways was not chosen, because a restart of all of them loses the numbers.
 
-**Cost.** One more login attempt.
+**Test.** `StaleLoginTest`, `ClientLoginsTest`, and in `GracePeriodTest` `shouldApplyTheSettingOfARestartedClientWhileAllPartitionsAreDown` and
+`shouldApplyTheSettingOfARestartedClientAtAGatewayThatHasNotServedIt`.
+
+**Cost.** One more login attempt, or one more journal input. A login that got `LoginAccepted` can set the grace period although a partition rejects it later.

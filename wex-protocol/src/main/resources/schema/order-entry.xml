@@ -147,7 +147,7 @@
   <sbe:message name="GatewayOffer" id="19" sinceVersion="3" description="Answers a GatewayQuery, if the answer is yes."/>
 
   <sbe:message name="HeldLogin" id="20" sinceVersion="3"
-    description="From one gateway to another. The payload is a LoginInput that the sender has accepted and cannot forward.">
+    description="From one gateway to another. The payload is a LoginInput or MarkInput that the sender cannot forward.">
     <field name="partition" id="1" type="uint16"/>
   </sbe:message>
 </sbe:messageSchema>

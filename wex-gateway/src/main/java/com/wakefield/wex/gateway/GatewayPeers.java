@@ -9,6 +9,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.HeldLoginDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.ReachabilityQueryDecoder;
 import com.wakefield.wex.protocol.codec.ReachabilityQueryEncoder;
 import com.wakefield.wex.protocol.codec.ReachabilityReplyDecoder;
@@ -20,6 +21,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the other gateways whose primaries they reach, and answers their queries. Gateways also keep copies of each
- * other's unsent logins.
+ * other's unsent logins and marks.
  */
 final class GatewayPeers {
     private static final long MAX_REPLY_AGE_NS = MILLISECONDS.toNanos(500);
@@ -47,6 +49,9 @@ final class GatewayPeers {
         this.nodeName = node.name();
         this.credentials = config.getNodeCredentials(node);
         this.partitions = partitions;
+        partitions.forEach(partition -> partition
+                .getHeldMarks()
+                .setShareListener(() -> peersByEndpoint.values().forEach(peer -> peer.shareMarks(partition))));
         applyConfig(config);
     }
 
@@ -126,7 +131,13 @@ final class GatewayPeers {
             HeldLoginDecoder message = frame.decode(new HeldLoginDecoder());
             UnsafeBuffer input = new UnsafeBuffer(new byte[frame.getPayloadLength(message)]);
             input.putBytes(0, frame.getBuffer(), frame.getPayloadOffset(message), input.capacity());
-            partitions.get(message.partition()).getLogins().addSharedInput(input, arrivalNs);
+            PartitionClient partition = partitions.get(message.partition());
+            Frame inputFrame = new Frame().wrap(input, 0);
+            if (inputFrame.getType() == MarkInputDecoder.TEMPLATE_ID) {
+                partition.getHeldMarks().addSharedMark(inputFrame.decode(new MarkInputDecoder()));
+            } else {
+                partition.getLogins().addSharedInput(input, arrivalNs);
+            }
         }
 
         private void sendReply(Connection connection) {
@@ -147,6 +158,9 @@ final class GatewayPeers {
     private final class Peer implements ConnectionHandler {
         private final Connector connector;
 
+        /** By partition, the last result of {@link HeldMarks#shareMarks} on this connection. */
+        private final long[] markShareNumbers = new long[partitions.size()];
+
         /** See ReachabilityReply. */
         private BitSet reply = new BitSet();
 
@@ -161,14 +175,27 @@ final class GatewayPeers {
         void sendQuery() {
             if (connector.getConnection().isOpen()) {
                 connector.getConnection().append(new ReachabilityQueryEncoder());
+                partitions.forEach(this::shareMarks);
                 partitions.forEach(
                         partition -> partition.getLogins().shareInputs(connector.getConnection(), lastShareNs));
                 lastShareNs = loop.getNowNs();
             }
         }
 
+        /** A peer that does not read gets only the latest marks, with a later query. */
+        void shareMarks(PartitionClient partition) {
+            Connection connection = connector.getConnection();
+            if (connection.isOpen() && !connection.isWriteBlocked()) {
+                int index = partition.getIndex();
+                markShareNumbers[index] = partition.getHeldMarks().shareMarks(connection, markShareNumbers[index]);
+            }
+        }
+
         @Override
         public void onOpen(Connection connection) {
+            // A mark must be written before the refusals that it covers.
+            connection.prioritize();
+            Arrays.fill(markShareNumbers, 0);
             lastShareNs = Long.MIN_VALUE;
             sendQuery();
         }

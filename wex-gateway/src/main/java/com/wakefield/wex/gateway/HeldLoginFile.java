@@ -1,6 +1,7 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the logins that a partition has not saved yet, so that their grace periods survive a restart of every gateway.
- * The file exists only while there is such a login. A gateway keeps running if its disk fails.
+ * It also stores the {@link HeldMarks}, and exists only while it has an entry. A gateway keeps running if its disk
+ * fails.
  */
 final class HeldLoginFile {
     static final String NAME = "held-logins";
@@ -30,7 +32,7 @@ final class HeldLoginFile {
     private static final String TEMPORARY_NAME = NAME + ".tmp";
     private static final int VERSION = 1;
 
-    /** {@code frame} is a LoginInput that was submitted at the wall-clock time {@code timestampNs}. */
+    /** {@code frame} is a LoginInput or MarkInput that was submitted at the wall-clock time {@code timestampNs}. */
     record Entry(int partition, long timestampNs, UnsafeBuffer frame) {}
 
     private final Disk disk;
@@ -57,8 +59,11 @@ final class HeldLoginFile {
         }
     }
 
-    List<Entry> listEntries(int partition) {
-        return entries.stream().filter(entry -> entry.partition() == partition).toList();
+    List<Entry> listEntries(int partition, int frameType) {
+        return entries.stream()
+                .filter(entry -> entry.partition() == partition
+                        && new Frame().wrap(entry.frame(), 0).getType() == frameType)
+                .toList();
     }
 
     void addEntry(Entry entry) {

@@ -1,14 +1,14 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
-import com.wakefield.wex.protocol.LoginInputs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginInputs;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;

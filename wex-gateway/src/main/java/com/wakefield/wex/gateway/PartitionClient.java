@@ -41,6 +41,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     private final QueueDelayController delayController = new QueueDelayController();
     private final BacklogPacer backlogPacer;
     private final PartitionLogins logins;
+    private final HeldMarks heldMarks;
     private final LongHashSet symbols = new LongHashSet();
     private final InputScheduler scheduler;
     private final ReplicaLinks links;
@@ -79,6 +80,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         this.directory = directory;
         this.backlogPacer = new BacklogPacer(loop);
         this.logins = new PartitionLogins(loop, this, heldLoginFile);
+        this.heldMarks = new HeldMarks(loop, this, heldLoginFile);
         this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
         this.responsivenessChangeNs = loop.getNowNs();
@@ -143,6 +145,10 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     PartitionLogins getLogins() {
         return logins;
+    }
+
+    HeldMarks getHeldMarks() {
+        return heldMarks;
     }
 
     @Nullable
@@ -243,6 +249,7 @@ final class PartitionClient implements ReplicaLink.Listener {
             window.acknowledge(ack.linkSequence());
             backlogPacer.onAnswersRead(window.getFirstSequence() - firstSequence);
             logins.removeSavedInputs();
+            heldMarks.removeSavedMarks();
         }
         if (ack.appliedPosition() > seenPosition) {
             seenEpoch = ack.appliedEpoch();
@@ -371,6 +378,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         delayController.clear();
         window = new InputWindow(loop, delayController);
         logins.onLinkReset();
+        heldMarks.onLinkReset();
         seenEpoch = 0;
         seenPosition = 0;
         reportRouter.disconnectMembers("partition " + index + " has been recovered; log in again");

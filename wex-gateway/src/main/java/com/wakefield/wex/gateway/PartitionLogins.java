@@ -1,12 +1,11 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.LoginInputs;
-import org.agrona.DirectBuffer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginInputs;
 import com.wakefield.wex.protocol.codec.HeldLoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
@@ -18,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class PartitionLogins {
         this.loop = loop;
         this.partition = partition;
         this.file = file;
-        file.listEntries(partition.getIndex()).forEach(this::restoreInput);
+        file.listEntries(partition.getIndex(), LoginInputDecoder.TEMPLATE_ID).forEach(this::restoreInput);
     }
 
     /** Returns the highest login number of {@code session} that the partition has reported, or 0. */
@@ -165,6 +165,7 @@ final class PartitionLogins {
     void forwardInputs() {
         if (partition.hasResponsivePrimary()) {
             partition.getScheduler().forwardMarks();
+            partition.getHeldMarks().forwardMarks();
             unsavedInputs.forEach(this::forwardInput);
         }
     }
@@ -223,7 +224,8 @@ final class PartitionLogins {
 
     private DirectBuffer copyWithAge(UnsavedInput input) {
         long ageMs = NANOSECONDS.toMillis(loop.getNowNs() - input.submissionNs);
-        return LoginInputs.copyWithAge(new Frame().wrap(input.frame, 0), ageMs + 1).getBuffer();
+        return LoginInputs.copyWithAge(new Frame().wrap(input.frame, 0), ageMs + 1)
+                .getBuffer();
     }
 
     private void sendPresence(LoginId login, boolean connected) {

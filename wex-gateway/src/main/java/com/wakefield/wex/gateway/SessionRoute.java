@@ -36,6 +36,7 @@ final class SessionRoute {
     private final EventLoop loop;
     private final PartitionClient partition;
     private final MemberOutput output;
+    private final LoginId login;
     private final int session;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final InputConsumer forwarder = this::forwardPendingInput;
@@ -63,6 +64,7 @@ final class SessionRoute {
         this.loop = loop;
         this.partition = partition;
         this.output = output;
+        this.login = login;
         this.session = login.session();
         markEncoder.session(session).loginNumber(login.number());
     }
@@ -126,6 +128,7 @@ final class SessionRoute {
                 partition.getScheduler().addRouteWithUnsentMark(this);
             }
             unsentMark = Math.max(unsentMark, request.orderId());
+            partition.getHeldMarks().onRefusal(login, request.orderId());
         }
         output.refuse(request, partition.getIndex(), isFinal ? type : ReportType.UNAVAILABLE, reason);
     }
@@ -137,7 +140,8 @@ final class SessionRoute {
         }
         if (unsentMark != 0) {
             markEncoder.highestOrderId(unsentMark);
-            partition.forward(session, markInput, 0, 0, loop.getNowNs());
+            long linkSequence = partition.forward(session, markInput, 0, 0, loop.getNowNs());
+            partition.getHeldMarks().onRouteMarkForwarded(login, linkSequence);
             unsentMark = 0;
         }
         return true;

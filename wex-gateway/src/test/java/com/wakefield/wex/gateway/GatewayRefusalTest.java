@@ -158,7 +158,6 @@ class GatewayRefusalTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 14, message = "the answer to a refused ID")
     void shouldNotAcceptARefusedIdOnANewConnection() {
         exchange.pausePartition(0);
         assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
@@ -172,6 +171,67 @@ class GatewayRefusalTest {
         assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
                 .as("the answer to a refused ID")
                 .isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldNotAcceptAnIdThatWasRefusedInAnOutageAfterAMoveToAnotherGateway() {
+        exchange.pausePartition(0);
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF, 1);
+        exchange.resumePartition(0);
+        exchange.runForMs(2_000);
+
+        assertFirstIdIsUsed(nextLogin);
+    }
+
+    @Test
+    void shouldNotAcceptAnIdThatWasRefusedInAnOutageAfterAllGatewaysLostPower() {
+        exchange.pausePartition(0);
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
+        exchange.runForMs(100);
+        List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+        gateways.forEach(gateway -> exchange.getProcess(gateway).getHost().losePower());
+        exchange.resumePartition(0);
+        gateways.forEach(exchange::start);
+
+        assertFirstIdIsUsed(new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF));
+        for (NodeConfig gateway : gateways) {
+            assertThat(exchange.getProcess(gateway).getHost().getDisk("data").listFiles())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void shouldNotAcceptAnIdThatWasRefusedAtTheStartOfACutFromThePartition() {
+        exchange.cutLinks(exchange.getGateway(0), exchange.getReplicas(0));
+        assertThat(member.waitForAnswer(member.sendOrder(ACME, EXPIRED_QUEUED_US))
+                        .reportType())
+                .isEqualTo(BUSY);
+        exchange.runForMs(700);
+
+        assertFirstIdIsUsed(new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF, 1));
+    }
+
+    @Test
+    @ExpectedFailure(bug = 14, message = "the answer to a refused ID")
+    void shouldNotAcceptAnIdThatAGatewayRefusedWhileItWasCutOffFromAllNodes() {
+        exchange.cutLinks(exchange.getGateway(0), exchange.getConfig().nodes());
+        assertThat(member.waitForAnswer(member.sendOrder(ACME, EXPIRED_QUEUED_US))
+                        .reportType())
+                .isEqualTo(BUSY);
+        exchange.runForMs(700);
+
+        assertFirstIdIsUsed(new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF, 1));
+    }
+
+    /** The wait keeps the second order within the rate limit. */
+    private void assertFirstIdIsUsed(PlainMember nextLogin) {
+        assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
+                .as("the answer to a refused ID")
+                .isEqualTo(BUSY);
+        exchange.runForMs(1_000);
+        nextLogin.enterOrder(ACME);
     }
 
     private long sendOrderAndDelayItsBusy() {

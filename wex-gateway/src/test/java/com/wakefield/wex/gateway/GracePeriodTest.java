@@ -1,14 +1,12 @@
 package com.wakefield.wex.gateway;
 
-import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
-import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.gateway.TestExchange.TRADING_DAY;
 import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static com.wakefield.wex.protocol.codec.ReportType.NOT_OPEN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -20,7 +18,9 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
+import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
@@ -164,7 +165,7 @@ class HeldLoginFileTest {
 
     private List<HeldLoginFile.Entry> readEntries(ClusterDay day) {
         return new HeldLoginFile(exchange.getSimulation().startProcess("reader").getLoop(), getDisk(0), day)
-                .listEntries(0);
+                .listEntries(0, LoginInputDecoder.TEMPLATE_ID);
     }
 
     private SimulatedHost getHost(NodeConfig gateway) {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The grace period of a login that gateway 1 accepts with a stale number while all partitions are down. */
 class StaleLoginTest {

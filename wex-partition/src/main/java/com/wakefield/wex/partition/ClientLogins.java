@@ -1,7 +1,5 @@
 package com.wakefield.wex.partition;
 
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
@@ -9,7 +7,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each session, the time of its current login, and the first login that its current client has had in this
@@ -51,7 +51,8 @@ final class ClientLogins {
         long loginTimestampNs = computeLoginTimestampNs(login, timestampNs);
         StaleLogin previous = staleLoginsBySession.get(session);
         if (login.closedAgeMs() != 0
-                && (login.clientId() == NO_CLIENT_ID || login.clientId() != getFirstLogin(session).clientId())
+                && (login.clientId() == NO_CLIENT_ID
+                        || login.clientId() != getFirstLogin(session).clientId())
                 && loginTimestampNs > (previous == null ? getLoginTimestampNs(session) : previous.timestampNs())) {
             staleLoginsBySession.put(
                     session, new StaleLogin(login.loginToken(), loginTimestampNs, login.cancelOnDisconnectMs()));

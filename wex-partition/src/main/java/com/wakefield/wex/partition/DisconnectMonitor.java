@@ -1,16 +1,14 @@
 package com.wakefield.wex.partition;
 
-import org.jspecify.annotations.Nullable;
-import org.agrona.concurrent.UnsafeBuffer;
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
-import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.CancelOnDisconnect;
-import com.wakefield.wex.partition.ClientLogins.StaleLogin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.ClientLogins.StaleLogin;
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
@@ -20,6 +18,8 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -215,11 +215,7 @@ final class DisconnectMonitor {
         }
         disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));
         postponedCancels.submitCancel(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
-        LOG.info(
-                "session {} did not return within {} ms; canceling its {} orders",
-                session,
-                gracePeriodMs,
-                orderCount);
+        LOG.info("session {} did not return within {} ms; canceling its {} orders", session, gracePeriodMs, orderCount);
         return true;
     }
 }

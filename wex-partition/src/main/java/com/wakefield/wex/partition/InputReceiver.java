@@ -1,11 +1,11 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.LoginInputs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginInputs;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
@@ -100,7 +100,8 @@ final class InputReceiver {
     }
 
     void onLoginInput(Frame receivedInput) {
-        Frame input = LoginInputs.addDelay(receivedInput, loop.getNowNs() - Math.min(loop.getNowNs(), expectedArrivalNs));
+        Frame input =
+                LoginInputs.addDelay(receivedInput, loop.getNowNs() - Math.min(loop.getNowNs(), expectedArrivalNs));
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
         long wallClockNs = loop.getClock().getWallClockNs();

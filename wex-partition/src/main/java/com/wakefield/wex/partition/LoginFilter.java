@@ -50,7 +50,9 @@ final class LoginFilter {
         }
         Arrival arrival = arrivalsBySession.get(login.session());
         ClientLogins logins = replica.getStateMachine().getClientLogins();
-        return (arrival != null && arrival.loginToken() != login.loginToken() && isSuccessor(login, arrival.clientId(), nowNs - arrival.timeNs()))
+        return (arrival != null
+                        && arrival.loginToken() != login.loginToken()
+                        && isSuccessor(login, arrival.clientId(), nowNs - arrival.timeNs()))
                 || isSuccessor(
                         login,
                         logins.getFirstLogin(login.session()).clientId(),
