@@ -12,8 +12,7 @@ End of Session, or its events since the publishers stopped; only the journal had
 **Fix.** As for a lagging reader, the command ends the day in the journals and then fails once, before it discards anything. A publisher that is started
 then serves the end. So does one on the next day, if the repeat omits `--partitions`.
 
-An unchanged repeat removes the partition with a warning, and that session then has no end. Refusing it too was rejected: release fbfc45e promises that the
-command does not wait for a node that is down, and a scheduler's retry would leave the whole market closed.
+An unchanged repeat removes the partition with a warning, which is [bug 365](365-repeat-removes-partition-without-publishers.md).
 
 **Test.** `NextDayDeliveryIT.shouldNotRemoveAPartitionWithoutEndingItsItchSession` and `shouldFailOnlyOnceToRemoveAPartitionWhosePublishersAreDown`.
 

@@ -183,7 +183,7 @@ final class CommandService {
             return CompletableFuture.completedFuture(new Outcome(List.of(), tradingDay, hasEnded));
         }
         if (hasEnded && command.tradingDay() != MarketOperations.ANY_DAY) {
-            throw new OperationException("trading day " + tradingDay + " has ended; run 'wex admin next-day'");
+            throw new OperationException(MarketOperations.DAY_ENDED_MESSAGE);
         }
         requireExecutable(command, engine);
         PendingCommand pending = new PendingCommand(

@@ -31,6 +31,9 @@ public final class MarketOperations {
      */
     public static final int ANY_DAY = 0;
 
+    /** The refusal of {@link #EXECUTE} after the end of the command's day. No retry can succeed. */
+    public static final String DAY_ENDED_MESSAGE = "the trading day has ended; run 'wex admin next-day'";
+
     /**
      * One invocation of {@code wex admin}.
      *

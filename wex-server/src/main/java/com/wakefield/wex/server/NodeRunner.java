@@ -133,7 +133,7 @@ final class NodeRunner {
 
         boolean hasLostData = false;
         try {
-            loop.runUntil(() -> isStopRequested.getAsBoolean() || hasEnded || hasNewGeneration, spinNs);
+            serveUntilDayEnds(node, admin, isStopRequested);
             long deadlineNs = loop.getNowNs() + SECONDS.toNanos(DRAIN_TIMEOUT_SECONDS);
             loop.runUntil(() -> !hasEnded || node.hasFinishedDay() || loop.getNowNs() >= deadlineNs, spinNs);
         } catch (DataDeletedException | RebuildRequiredException e) {
@@ -160,6 +160,19 @@ final class NodeRunner {
         return !hasLostData && node instanceof ReplicatedNode replicated
                 ? replicated.getReplica().findRecoveredOptions()
                 : Optional.empty();
+    }
+
+    private void serveUntilDayEnds(ManagedNode node, AdminService admin, BooleanSupplier isStopRequested) {
+        PauseRefresher pauseRefresher = new PauseRefresher(loop, admin);
+        loop.runUntil(
+                () -> {
+                    if (nodeConfig.kind() == NodeKind.GATEWAY && pauseRefresher.refreshIfPaused()) {
+                        // The loop reads its sockets before it runs the task that applies this version.
+                        applyVersion(node, admin.getVersion());
+                    }
+                    return isStopRequested.getAsBoolean() || hasEnded || hasNewGeneration;
+                },
+                spinNs);
     }
 
     private void startServices(ManagedNode node, OperationRegistry registry, ArchiveLink archiveLink) {
@@ -263,6 +276,10 @@ final class NodeRunner {
 
     private void applyVersion(ManagedNode node, ConfigVersion newVersion) {
         ConfigVersion oldVersion = version;
+        if (oldVersion.files().toOrdinal().follows(newVersion.files().toOrdinal())) {
+            // A refresh after a pause has overtaken this task.
+            return;
+        }
         version = newVersion;
         hasEnded = !newVersion.config().day().equals(startConfig.day())
                 || findSameNode(newVersion, nodeConfig).isEmpty();

@@ -88,6 +88,19 @@ class InterruptedCommandsIT extends SystemTestBase {
     }
 
     @Test
+    void shouldRefuseMarketCommandsWithoutRetriesOnceTheDayHasEnded() {
+        startCluster(1);
+        runAdmin("close");
+        endDayInJournal();
+
+        for (String command : List.of("open", "close", "halt ACME", "resume --market", "kill-switch member-1")) {
+            WexProcess process = startAdmin(command + " --timeout 3600");
+            process.expectFailure("has ended in partitions [0]", "wex admin next-day");
+            assertThat(process.readErrors()).doesNotContain("when they have a primary");
+        }
+    }
+
+    @Test
     void shouldAuditOrRefuseARotationAfterTheEndOfTheDay() {
         startCluster(1);
         runAdmin("close");

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -297,6 +298,16 @@ class NextDayDeliveryIT extends SystemTestBase {
 
     @Test
     void shouldNotRemoveAPartitionWithoutEndingItsItchSession() throws IOException {
+        assertRemovedSessionEnds(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 365, message = "End of Session of the removed partition")
+    void shouldEndTheItchSessionOfAPartitionThatARepeatedCommandRemoves() throws IOException {
+        assertRemovedSessionEnds(2);
+    }
+
+    private void assertRemovedSessionEnds(int attemptCount) throws IOException {
         createCluster("--partitions 2 --publishers 1 --sessions 2");
         ClusterConfig config = loadClusterConfig();
         List<Endpoint> endpoints = config.getNodes(NodeKind.PUBLISHER).stream()
@@ -308,7 +319,8 @@ class NextDayDeliveryIT extends SystemTestBase {
                 new ItchReader(config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
             readSystemEvents(reader, endpoints.get(1), "OSQM");
             killNodes(waitForNodes(1, hasField("name", "publisher-1-0")));
-            boolean wasRefused = startNextDay("--partitions 1").waitForExit() != 0;
+            boolean wasRefused = IntStream.range(0, attemptCount)
+                    .allMatch(attempt -> startNextDay("--partitions 1").waitForExit() != 0);
             runWex("cluster start --dir D");
 
             WexProcess.waitUntil("End of Session or a rejected login", () -> {

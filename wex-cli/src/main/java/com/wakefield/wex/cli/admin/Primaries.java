@@ -168,19 +168,22 @@ final class Primaries {
         IntPredicate isSufficient = replyCount -> replyCount >= partitionCount
                 || (replyCount > 0 && System.nanoTime() - startNs > partialResultTimeout.toNanos());
         Map<NodeConfig, R> replyPerPartition = new TreeMap<>(comparingInt(NodeConfig::partition));
+        Map<NodeConfig, String> failures = new LinkedHashMap<>();
         while (true) {
-
             NodeReplies<R> attempt = client.callNodesUntil(
                     candidates,
                     operation,
                     request,
                     replies -> isSufficient.test(replyPerPartition.size() + replies.size()));
             replyPerPartition.putAll(attempt.replies());
-            candidates.removeIf(replyPerPartition::containsKey);
-            if (isSufficient.test(replyPerPartition.size())
+            failures.putAll(attempt.failures());
+            failures.keySet().removeIf(replyPerPartition::containsKey);
+            List<Integer> endedPartitions = listEndedPartitions(failures);
+            candidates.removeIf(
+                    replica -> replyPerPartition.containsKey(replica) || endedPartitions.contains(replica.partition()));
+            if (candidates.isEmpty()
+                    || isSufficient.test(replyPerPartition.size())
                     || System.nanoTime() - startNs > client.getTimeout().toNanos()) {
-                Map<NodeConfig, String> failures = new LinkedHashMap<>(attempt.failures());
-                failures.keySet().retainAll(candidates);
                 return new NodeReplies<>(replyPerPartition, failures);
             }
             pauseBeforeRetry();
@@ -189,6 +192,15 @@ final class Primaries {
 
     /** Returns the replies of {@link #callPrimaries}, or throws an {@link OperationException} if one is missing. */
     static <R> Map<NodeConfig, R> requireAll(NodeReplies<R> result) {
+        List<Integer> endedPartitions = listEndedPartitions(result.failures());
+        if (!endedPartitions.isEmpty()) {
+            throw new OperationException("the trading day has ended in partitions " + endedPartitions
+                    + ", which refuse the command"
+                    + (result.replies().isEmpty()
+                            ? ""
+                            : "; partitions " + listPartitions(result.replies().keySet()) + " have journaled it")
+                    + "; run 'wex admin next-day'");
+        }
         if (!result.failures().isEmpty()) {
             throw new OperationException(
                     "partitions " + listPartitions(result.replies().keySet()) + " answered, but "
@@ -197,6 +209,14 @@ final class Primaries {
                             + result.describeFailures());
         }
         return result.replies();
+    }
+
+    private static List<Integer> listEndedPartitions(Map<NodeConfig, String> failures) {
+        return failures.keySet().stream()
+                .filter(replica -> MarketOperations.DAY_ENDED_MESSAGE.equals(failures.get(replica)))
+                .map(NodeConfig::partition)
+                .distinct()
+                .toList();
     }
 
     private static List<Integer> listPartitions(Set<NodeConfig> replicas) {
