@@ -116,7 +116,7 @@ final class GatewayLink {
     }
 
     void unsubscribeAll() {
-        subscribedSessions.forEachInt(session -> subscriptions.remove(session, reportSender));
+        subscribedSessions.forEachInt(this::stopReports);
         subscribedSessions.clear();
     }
 
@@ -139,10 +139,13 @@ final class GatewayLink {
 
     private void unsubscribe(int session) {
         if (subscribedSessions.remove(session)) {
-            reportSender.cancelReplays(session);
-            reportSender.announceGap(session);
-            subscriptions.remove(session, reportSender);
+            stopReports(session);
         }
+    }
+
+    private void stopReports(int session) {
+        reportSender.stopReports(session);
+        subscriptions.remove(session, reportSender);
     }
 
     private void repeatAck() {

@@ -29,6 +29,7 @@ final class ReportSender {
     private final Replica<PartitionState> replica;
     private final Connection connection;
     private final ReportReplayer replayer;
+    private final IntHashSet activeSessions = new IntHashSet();
     private final IntHashSet skippedSessions = new IntHashSet();
     /** The sessions that have had every live report since their last status. */
     private final IntHashSet gaplessSessions = new IntHashSet();
@@ -60,7 +61,11 @@ final class ReportSender {
                 .reportSequence(step.reportSequence());
     }
 
+    /** Sends nothing after {@link #stopReports}: a status says that the session's live reports follow. */
     void sendStatus(int session, boolean endsReplay) {
+        if (!activeSessions.contains(session)) {
+            return;
+        }
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         sendNewSymbols(engine);
         gaplessSessions.add(session);
@@ -81,6 +86,7 @@ final class ReportSender {
 
     /** Sends one batch of reports from {@code nextReportSequence}, if there are any, and then the session's status. */
     void requestReplay(int session, long nextReportSequence, int maxReportCount) {
+        activeSessions.add(session);
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         boolean isCurrent = nextReportSequence > engine.getLastReportSequence(session);
         replica.getStateMachine().getClockSteps().getSteps(session).forEach(step -> sendClockStep(session, step));
@@ -91,8 +97,10 @@ final class ReportSender {
         }
     }
 
-    void cancelReplays(int session) {
+    void stopReports(int session) {
         replayer.cancelReplays(session);
+        activeSessions.remove(session);
+        announceGap(session);
     }
 
     int doWork() {
@@ -114,7 +122,7 @@ final class ReportSender {
     }
 
     /** A gateway that merges sessions must know before any later report that {@code session} may lack some. */
-    void announceGap(int session) {
+    private void announceGap(int session) {
         if (gaplessSessions.remove(session)) {
             connection.append(new ReportsSkippedEncoder()).session(session);
         }

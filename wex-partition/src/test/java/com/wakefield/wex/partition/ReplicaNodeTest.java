@@ -14,6 +14,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -85,6 +86,38 @@ class ReplicaNodeTest {
 
         assertThat(link.getFrameTypes())
                 .containsSubsequence(SessionStatusDecoder.TEMPLATE_ID, ReportDecoder.TEMPLATE_ID);
+    }
+
+    /** Until a gap is announced, a gateway that merges sessions assumes that it gets each report of this one. */
+    @Test
+    void shouldAnnounceAGapWhenItStopsServing() {
+        NodeConfig backup = findReplica(Node.Role.BACKUP);
+        TestLink link = connectLink(backup);
+        waitUntil(() -> link.getFrameTypes().contains(SessionStatusDecoder.TEMPLATE_ID));
+
+        replicas.stream()
+                .filter(replica -> !replica.equals(backup))
+                .forEach(replica -> processes.get(replica).pause());
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(link.getFrameTypes()).contains(ReportsSkippedDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void shouldNotEndTheGapOfASessionThatWasUnsubscribedWhileItsReportsWereSkipped() {
+        TestLink link = connectLink(findReplica(Node.Role.BACKUP));
+        waitUntil(() -> link.getFrameTypes().contains(SessionStatusDecoder.TEMPLATE_ID));
+        link.setReadEnabled(false);
+        enterOrders(60_000);
+
+        link.unsubscribeReports();
+        simulation.runFor(Duration.ofMillis(10));
+        link.setReadEnabled(true);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        List<Integer> frameTypes = link.getFrameTypes();
+        assertThat(frameTypes.lastIndexOf(ReportsSkippedDecoder.TEMPLATE_ID))
+                .isGreaterThan(frameTypes.lastIndexOf(SessionStatusDecoder.TEMPLATE_ID));
     }
 
     @Test

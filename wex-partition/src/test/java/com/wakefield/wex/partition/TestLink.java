@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
+import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import java.util.ArrayList;
@@ -60,6 +61,14 @@ final class TestLink implements ConnectionHandler {
 
     void subscribeReports() {
         connection.append(new SubscribeReportsEncoder()).session(SESSION).nextReportSequence(reports.size() + 1);
+    }
+
+    void unsubscribeReports() {
+        connection.append(new UnsubscribeReportsEncoder()).session(SESSION);
+    }
+
+    void setReadEnabled(boolean enabled) {
+        connection.setReadEnabled(enabled);
     }
 
     void sendLogin(int session) {
