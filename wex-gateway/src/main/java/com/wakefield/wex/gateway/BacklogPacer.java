@@ -34,10 +34,9 @@ final class BacklogPacer {
     }
 
     /** Call this from the handler of an acknowledgement that follows the answers to {@code inputCount} inputs. */
-    void onAnswersRead(long inputCount) {
+    void onAnswersRead(long inputCount, long readStartNs) {
         if (inputCount >= MIN_SAMPLE_COUNT) {
-            // The loop's time is that of the start of the current read.
-            long readDurationNs = Math.max(1, loop.getClock().getMonotonicNs() - loop.getNowNs());
+            long readDurationNs = Math.max(1, loop.getClock().getMonotonicNs() - readStartNs);
             long sampledSize = inputCount * MAX_READ_DURATION_NS / readDurationNs;
             // The answers can have come in an earlier read, so a larger size needs two samples.
             batchSize = Math.max(MIN_BATCH_SIZE, Math.min(sampledSize, hasRecentSample() ? lastSampledSize : 0));

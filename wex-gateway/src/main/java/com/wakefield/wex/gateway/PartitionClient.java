@@ -247,7 +247,9 @@ final class PartitionClient implements ReplicaLink.Listener {
         if (reportRouter.getSources().contains(link) || !reportRouter.hasSubscriptions()) {
             long firstSequence = window.getFirstSequence();
             window.acknowledge(ack.linkSequence());
-            backlogPacer.onAnswersRead(window.getFirstSequence() - firstSequence);
+            backlogPacer.onAnswersRead(
+                    window.getFirstSequence() - firstSequence,
+                    link.getConnection().getReadStartNs());
             logins.removeSavedInputs();
             heldMarks.removeSavedMarks();
         }

@@ -63,6 +63,7 @@ public final class Connection {
     private boolean writeBlocked;
     private boolean wroteSinceHeartbeatCheck;
     private long lastFrameNs;
+    private long readStartNs;
     private long lastHeartbeatNs = Long.MIN_VALUE;
     private long idleTimeoutNs;
     private @Nullable FrameCompressor compressor;
@@ -249,6 +250,11 @@ public final class Connection {
         return arrivalEstimator.getArrivalNs();
     }
 
+    /** Returns when the current read began. A frame's handler can have advanced the loop's time since. */
+    public long getReadStartNs() {
+        return readStartNs;
+    }
+
     /** Returns the monotonic time at which the last frame arrived. */
     public long getLastFrameNs() {
         return lastFrameNs;
@@ -298,6 +304,7 @@ public final class Connection {
     }
 
     void onRead(int length, boolean filledBuffer) {
+        readStartNs = loop.getNowNs();
         arrivalEstimator.onRead(length, filledBuffer);
     }
 
