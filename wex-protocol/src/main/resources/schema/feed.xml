@@ -74,4 +74,13 @@
     <field name="checksum" id="1" type="int32" description="CRC-32C of the rest of the message."/>
     <field name="bookCount" id="2" type="uint8"/>
   </sbe:message>
+
+  <sbe:message name="BookAgeProbe" id="113" sinceVersion="3" description="From a relay, as its heartbeat.">
+    <field name="timeNs" id="1" type="int64" description="On the relay's monotonic clock."/>
+  </sbe:message>
+
+  <sbe:message name="BookAgeReply" id="114" sinceVersion="3"
+    description="From the parent, after all changes that it had when a BookAgeProbe arrived. Not every probe gets one.">
+    <field name="timeNs" id="1" type="int64" description="That of the probe, less the age of the parent's own books."/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,11 +81,12 @@ final class BinaryFeedServer implements Acceptor {
     private @Nullable Readiness directReadiness;
     private Set<String> childRelayNames = Set.of();
 
-    BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
+    BinaryFeedServer(
+            EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator, LongSupplier bookAgeNs) {
         this.loop = loop;
         this.conflator = conflator;
         this.frames = new BookFrames(conflator.getTopics());
-        this.childLinks = new ChildLinks(loop, conflator);
+        this.childLinks = new ChildLinks(loop, conflator, bookAgeNs);
         this.tradingDay = cluster.tradingDay();
         this.clusterSecret = cluster.clusterSecret();
         this.heartbeatTimer = loop.createTimer(this::sendHeartbeats);

@@ -46,7 +46,8 @@ public final class RelayNode implements ManagedNode {
         this.node = node;
         this.partitionCount = cluster.getPartitionCount();
         this.conflator = new Conflator(loop, cluster.listings(), this::onRequestedDepthChange, FeedLimits.DEFAULTS);
-        this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
+        this.server =
+                new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator, this::getBookAgeNs);
         this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         this.siblingAttemptTimer = loop.createTimer(() -> {});
         this.childNames = new FeedTopology(cluster).getChildNames(node);
@@ -107,6 +108,10 @@ public final class RelayNode implements ManagedNode {
     @Override
     public boolean isDrained() {
         return drain.hasFinished();
+    }
+
+    private long getBookAgeNs() {
+        return links.stream().mapToLong(ParentLink::getBookAgeNs).max().orElse(0);
     }
 
     private boolean hasUpstream() {

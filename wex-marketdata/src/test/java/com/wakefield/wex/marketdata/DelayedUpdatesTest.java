@@ -106,7 +106,7 @@ class DelayedUpdatesTest {
                         .setLossProbability(0.3));
         Set<Endpoint> servers = new HashSet<>();
 
-        for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs += 100) {
+        for (int elapsedMs = 0; elapsedMs < 100_000; elapsedMs += 100) {
             feed.tradeFor(100);
             servers.add(subscriber.client.findServer());
         }

@@ -45,6 +45,10 @@ final class TestClusters {
         List<Listing> listings = Stream.concat(LISTINGS.stream(), Stream.of(SECOND_PARTITION_LISTING))
                 .filter(listing -> listing.partition() < partitionCount)
                 .toList();
+        return createCluster(relaysPerTier, partitionCount, listings);
+    }
+
+    static ClusterConfig createCluster(List<Integer> relaysPerTier, int partitionCount, List<Listing> listings) {
         List<NodeConfig> nodes = new ArrayList<>();
         for (NodeConfig node :
                 NodePlanner.planNodes(new NodeCounts(partitionCount, 1, 2, relaysPerTier), List.of("host"), 1_000)) {

@@ -36,6 +36,7 @@ public final class BookRecords {
     private static final long STALE_BIT = 1;
 
     public static final long SEQUENCE_MASK = 1L << SEQUENCE_WORD;
+    public static final long STATE_MASK = 1L << STATE_WORD;
     public static final int WORD_COUNT = BIDS_WORD + WORDS_PER_LEVEL * Book.MAX_DEPTH;
 
     private long[] words = new long[0];
@@ -99,9 +100,10 @@ public final class BookRecords {
                 | writeSide(topicIndex, ASKS_WORD, book.getAsks(), depth);
     }
 
-    /** Sets the stale bit, and returns the mask of the words that changed. */
-    long markStale(int topicIndex) {
-        return updateWord(topicIndex, STATE_WORD, getWord(topicIndex, STATE_WORD) | STALE_BIT);
+    /** Sets the stale bit to {@code stale}, and returns the mask of the words that changed. */
+    long setStale(int topicIndex, boolean stale) {
+        long state = getWord(topicIndex, STATE_WORD);
+        return updateWord(topicIndex, STATE_WORD, stale ? state | STALE_BIT : state & ~STALE_BIT);
     }
 
     /** Overwrites {@code target}, except for its symbol. */

@@ -7,6 +7,7 @@ import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Conflator {
     private final BitSet awaitedTopics = new BitSet();
     private final Set<SubscriptionRequests> listingListeners = new LinkedHashSet<>();
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(Integer.MIN_VALUE);
+    private final List<Runnable> ageChecks = new ArrayList<>();
     private long changeCount;
 
     /** The index of a topic is that of its symbol in {@code listings}. */
@@ -77,13 +79,33 @@ public final class Conflator {
         markChanged(topicIndex, depth, topics.getRecords().writeBook(topicIndex, book, depth), changedSinceNs);
     }
 
-    /** Tells the topic's subscribers that its upstream is lost. */
-    public void markStale(int topicIndex) {
+    /** Tells the topic's subscribers that its upstream is lost. Returns whether it was not stale before. */
+    public boolean markStale(int topicIndex) {
+        return setStale(topicIndex, true);
+    }
+
+    /** Runs {@code check} before books are sent to a subscriber. After a pause, its timer would run too late. */
+    public void addAgeCheck(Runnable check) {
+        ageChecks.add(check);
+    }
+
+    void runAgeChecks() {
+        for (int index = 0; index < ageChecks.size(); index++) {
+            ageChecks.get(index).run();
+        }
+    }
+
+    public void clearStaleMark(int topicIndex) {
+        setStale(topicIndex, false);
+    }
+
+    private boolean setStale(int topicIndex, boolean stale) {
         BookRecords records = topics.getRecords();
-        long wordMask = records.markStale(topicIndex);
+        long wordMask = records.setStale(topicIndex, stale);
         if (wordMask != 0) {
             markChanged(topicIndex, topics.getAvailableDepth(topicIndex), wordMask, records.getTimestampNs(topicIndex));
         }
+        return wordMask != 0;
     }
 
     /**

@@ -199,6 +199,7 @@ public final class SubscriberSession {
     }
 
     private void continueRound() {
+        conflator.runAgeChecks();
         // A pong can shrink the window below the bytes that no ping follows yet.
         sendPingIfDue();
         if (imageScanDue) {

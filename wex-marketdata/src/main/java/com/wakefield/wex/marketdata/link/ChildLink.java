@@ -9,6 +9,8 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
+import com.wakefield.wex.protocol.codec.BookAgeReplyEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
@@ -17,6 +19,7 @@ import com.wakefield.wex.protocol.codec.SymbolListEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -26,21 +29,34 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class ChildLink implements ConnectionHandler {
     private static final int MAX_SYMBOLS_PER_LIST = 1024;
+    private static final long NO_TIME = Long.MIN_VALUE;
 
     private final EventLoop loop;
     private final Connection connection;
     private final BookTopics topics;
     private final DifferenceBatch batch;
+    private final LongSupplier bookAgeNs;
     private final ChildTopics child;
     private final CreditWindow window = new CreditWindow();
     private final int[] batchTopicIndexes = new int[DifferenceBatch.MAX_BOOK_COUNT];
     private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
+    private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
+    private final BookAgeReplyEncoder replyEncoder = new BookAgeReplyEncoder();
+
+    /** The time in the latest probe that no pass over the topics has started for. */
+    private long probeTimeNs = NO_TIME;
+
+    /** The time to reply with once {@code passRemainingCount} more topics have been visited. */
+    private long replyTimeNs = NO_TIME;
+
+    private int passRemainingCount;
     private int announcedTopicCount;
     private int nextTopicIndex;
     private boolean sendDue;
 
-    ChildLink(EventLoop loop, Connection connection, BookTopics topics, DifferenceBatch batch) {
+    ChildLink(EventLoop loop, Connection connection, BookTopics topics, DifferenceBatch batch, LongSupplier bookAgeNs) {
+        this.bookAgeNs = bookAgeNs;
         this.loop = loop;
         this.connection = connection;
         this.topics = topics;
@@ -75,6 +91,11 @@ public final class ChildLink implements ConnectionHandler {
         if (announcedTopicCount < topics.getCount()) {
             announceSymbols();
         }
+        if (replyTimeNs == NO_TIME && probeTimeNs != NO_TIME) {
+            replyTimeNs = probeTimeNs - bookAgeNs.getAsLong();
+            probeTimeNs = NO_TIME;
+            passRemainingCount = child.getCount();
+        }
         int remainingCount = child.getCount();
         while (remainingCount > 0 && window.hasCredit()) {
             int bookCount = 0;
@@ -91,6 +112,11 @@ public final class ChildLink implements ConnectionHandler {
                 sendPingIfDue();
             }
         }
+        passRemainingCount = Math.max(0, passRemainingCount - (child.getCount() - remainingCount));
+        if (replyTimeNs != NO_TIME && passRemainingCount == 0) {
+            connection.append(replyEncoder).timeNs(replyTimeNs);
+            replyTimeNs = NO_TIME;
+        }
     }
 
     @Override
@@ -100,6 +126,10 @@ public final class ChildLink implements ConnectionHandler {
                 sendDue |= !window.hasCredit();
                 window.onPong(frame.decode(pongDecoder).position(), loop.getNowNs());
                 sendPingIfDue();
+            }
+            case BookAgeProbeDecoder.TEMPLATE_ID -> {
+                probeTimeNs = frame.decode(probeDecoder).timeNs();
+                sendDue = true;
             }
             case SubscribeTopicDecoder.TEMPLATE_ID -> onSubscribe(frame.decode(new SubscribeTopicDecoder()));
             default -> throw frame.createUnexpectedTypeException();

@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
 import com.wakefield.wex.protocol.codec.BookDifferencesEncoder;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -40,6 +41,7 @@ final class DifferenceBatch {
     private static final int MAX_LENGTH = MAX_BOOK_COUNT * (BookRecords.WORD_COUNT + 4) * (1 + LENGTH_MASK);
 
     private final Conflator conflator;
+    private final IntConsumer stateListener;
     private final BookTopics topics;
     private final BookRecords records;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_LENGTH]);
@@ -56,6 +58,12 @@ final class DifferenceBatch {
     private long loadedSum;
 
     DifferenceBatch(Conflator conflator) {
+        this(conflator, topicIndex -> {});
+    }
+
+    /** {@code stateListener} gets the index of each topic whose status and stale mark a message has overwritten. */
+    DifferenceBatch(Conflator conflator, IntConsumer stateListener) {
+        this.stateListener = stateListener;
         this.conflator = conflator;
         this.topics = conflator.getTopics();
         this.records = topics.getRecords();
@@ -108,6 +116,10 @@ final class DifferenceBatch {
         outdatedTopics.or(topicIndexes);
     }
 
+    BitSet getOutdatedTopics() {
+        return outdatedTopics;
+    }
+
     /** A parent that lacks its upstream may have no image to send, and so no stale mark either. */
     void markOutdatedBooksStale() {
         outdatedTopics.stream().forEach(conflator::markStale);
@@ -155,6 +167,9 @@ final class DifferenceBatch {
         }
         long changedSinceNs = records.getTimestampNs(topicIndex) - readInteger();
         conflator.markChanged(topicIndex, depth, wordMask, changedSinceNs != 0 ? changedSinceNs : previousTimestampNs);
+        if ((wordMask & BookRecords.STATE_MASK) != 0) {
+            stateListener.accept(topicIndex);
+        }
         return changedSinceNs;
     }
 

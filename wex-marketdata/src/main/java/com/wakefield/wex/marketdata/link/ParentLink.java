@@ -13,6 +13,8 @@ import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.BookAgeProbeEncoder;
+import com.wakefield.wex.protocol.codec.BookAgeReplyDecoder;
 import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenRelayLinkEncoder;
@@ -59,6 +61,7 @@ public final class ParentLink {
     private final BookTopics topics;
     private final Runnable readyListener;
     private final DifferenceBatch batch;
+    private final LagMonitor lagMonitor;
     private final FeedConnector connector;
 
     /** The topics whose books come through this link, and those of them that the present parent has announced. */
@@ -76,6 +79,8 @@ public final class ParentLink {
 
     private final Timer intervalTimer;
     private final SubscribeTopicEncoder subscribeEncoder = new SubscribeTopicEncoder();
+    private final BookAgeProbeEncoder probeEncoder = new BookAgeProbeEncoder();
+    private final BookAgeReplyDecoder replyDecoder = new BookAgeReplyDecoder();
     private boolean hasSymbolList;
     private int siblingPartition;
 
@@ -94,7 +99,8 @@ public final class ParentLink {
         this.conflator = conflator;
         this.topics = conflator.getTopics();
         this.readyListener = readyListener;
-        this.batch = new DifferenceBatch(conflator);
+        this.lagMonitor = new LagMonitor(loop, name, conflator, linkTopics);
+        this.batch = new DifferenceBatch(conflator, lagMonitor::onStateUpdate);
         this.intervalTimer = loop.createTimer(this::startNextInterval);
         this.connector = new FeedConnector(
                 loop,
@@ -115,6 +121,14 @@ public final class ParentLink {
     /** Returns the partitions that the parent lacks, or all without a responsive parent. */
     public PartitionSet getMissingPartitions() {
         return hasSymbolList ? connector.getMissingPartitions() : PartitionSet.ALL;
+    }
+
+    /**
+     * Returns a bound on the age of this link's books that are not marked as stale. It is 0 for a sibling's books,
+     * because two siblings would add to each other's age without end.
+     */
+    public long getBookAgeNs() {
+        return connector.isResponsive() && !usesSibling() ? lagMonitor.getAgeNs() : 0;
     }
 
     public @Nullable Endpoint findParent() {
@@ -165,7 +179,7 @@ public final class ParentLink {
     private void sendHeartbeat() {
         Connection connection = connector.findConnection();
         if (connection != null && !connection.isWriteBlocked()) {
-            connection.appendHeartbeat();
+            connection.append(probeEncoder).timeNs(loop.getNowNs());
         }
     }
 
@@ -227,15 +241,18 @@ public final class ParentLink {
             dirtyTopics.clear();
             recentTopics.clear();
             connection.append(new OpenRelayLinkEncoder());
+            sendHeartbeat();
         }
 
         @Override
         public void onInterrupt() {
             linkTopics.stream().forEach(conflator::markStale);
+            lagMonitor.onInterrupt();
         }
 
         @Override
         public void onResume() {
+            sendHeartbeat();
             announcedTopics.stream()
                     .filter(topicIndex -> topics.getRequestedDepth(topicIndex) > 0)
                     .forEach(ParentLink.this::updateSubscription);
@@ -245,6 +262,8 @@ public final class ParentLink {
         public void onFrame(Connection connection, Frame frame) {
             switch (frame.getType()) {
                 case BookDifferencesDecoder.TEMPLATE_ID -> onDifferences(frame);
+                case BookAgeReplyDecoder.TEMPLATE_ID ->
+                    lagMonitor.onConfirmation(frame.decode(replyDecoder).timeNs(), batch.getOutdatedTopics());
                 case SymbolListDecoder.TEMPLATE_ID -> onSymbolList(frame);
                 default -> throw frame.createUnexpectedTypeException();
             }
