@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,24 @@ class SlowPathTest {
         link.reset();
         feed.runFor(1_500);
         assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
+    void shouldAddUpTheDelaysOfTwoTiers() {
+        List<SimulatedLink> links = Stream.of(
+                        List.of("publisher-0-0", "relay-1-0"),
+                        List.of("publisher-0-1", "relay-1-0"),
+                        List.of("relay-1-0", "relay-2-0"))
+                .map(hosts -> feed.simulation.getNetwork().getLink(hosts.get(0), hosts.get(1)))
+                .toList();
+
+        int ageMs = measureUnmarkedAgeMs(
+                10_000,
+                elapsedMs ->
+                        links.forEach(link -> link.setLatencyNs(MILLISECONDS.toNanos(Math.min(210, elapsedMs / 4)))));
+
+        // The relays' limit, the publisher's interval and the subscriber's.
+        assertThat(ageMs).isLessThanOrEqualTo(1_000 + 10 + 100);
     }
 
     @Test
