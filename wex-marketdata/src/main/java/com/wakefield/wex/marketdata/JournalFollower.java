@@ -11,6 +11,8 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LinkProbeEncoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesDecoder;
@@ -54,6 +56,9 @@ final class JournalFollower {
     /** Longer than an election, so that an ordinary failover does not mark every book as stale. */
     private static final long MAX_CURRENT_LAG_NS = MILLISECONDS.toNanos(450);
 
+    /** A replica's messages may have taken as long as its last answered probe is old. Later ones confirm nothing. */
+    private static final long MAX_PROBE_AGE_NS = MILLISECONDS.toNanos(1_000);
+
     /** A deposed primary rightly lacks the latest entries, but steps down long before this. */
     private static final long MISSING_START_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
 
@@ -82,6 +87,7 @@ final class JournalFollower {
     private final Timer checkTimer;
     private final List<ReplicaLink> links = new ArrayList<>();
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
+    private final LinkProbeEncoder probeEncoder = new LinkProbeEncoder();
     private final SavedPositionHistory history = new SavedPositionHistory(CHECK_INTERVAL_NS, MAX_CURRENT_LAG_NS);
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
@@ -155,6 +161,7 @@ final class JournalFollower {
 
     private void checkSource() {
         history.addSample(loop.getNowNs(), getHighestSavedPosition());
+        links.forEach(ReplicaLink::sendProbeUnlessPending);
         if (readEnabled) {
             selectSource();
         }
@@ -262,7 +269,7 @@ final class JournalFollower {
             return;
         }
         // A replica that is behind this follower cannot confirm that there are no newer entries.
-        if (link.savedPosition >= position) {
+        if (link.savedPosition >= position && loop.getNowNs() - link.answeredProbeNs <= MAX_PROBE_AGE_NS) {
             confirmedUntilNs = loop.getNowNs() + MAX_CURRENT_LAG_NS;
         }
         updateCurrent();
@@ -288,6 +295,11 @@ final class JournalFollower {
         private long savedPosition;
         private long missingStartDeadlineNs = Long.MAX_VALUE;
 
+        // The send times of the latest probe and of the latest answered one.
+        private long sentProbeNs;
+        private long answeredProbeNs;
+        private boolean awaitsProbeReply;
+
         ReplicaLink(NodeConfig replica, Credentials credentials) {
             replicaName = replica.name();
             List<Endpoint> endpoints = List.of(replica.getEndpoint(Service.LINK));
@@ -309,8 +321,18 @@ final class JournalFollower {
             return 4 * epoch + (isLagging ? 0 : 2) + (role == ReplicaRole.BACKUP ? 1 : 0);
         }
 
+        void sendProbeUnlessPending() {
+            if (!awaitsProbeReply && connector.getConnection().isOpen()) {
+                awaitsProbeReply = true;
+                sentProbeNs = loop.getNowNs();
+                connector.getConnection().append(probeEncoder);
+            }
+        }
+
         @Override
         public void onOpen(Connection connection) {
+            awaitsProbeReply = false;
+            answeredProbeNs = loop.getNowNs();
             connection
                     .append(new WatchSavedPositionEncoder())
                     .seenEpoch(earlierSeenEntry.epoch())
@@ -324,6 +346,9 @@ final class JournalFollower {
                 onEntries(this, frame);
             } else if (frame.getType() == ReplicaStatusDecoder.TEMPLATE_ID) {
                 onStatus(frame.decode(new ReplicaStatusDecoder()));
+            } else if (frame.getType() == LinkProbeReplyDecoder.TEMPLATE_ID) {
+                awaitsProbeReply = false;
+                answeredProbeNs = sentProbeNs;
             } else {
                 throw frame.createUnexpectedTypeException();
             }

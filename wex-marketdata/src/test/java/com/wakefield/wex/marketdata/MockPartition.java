@@ -21,6 +21,8 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.UtcOffsets;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -314,6 +316,10 @@ final class MockPartition {
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
+            if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID) {
+                connection.append(new LinkProbeReplyEncoder());
+                return;
+            }
             if (frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
                 lastSubscribedPosition =
                         frame.decode(new SubscribeJournalDecoder()).position();

@@ -77,6 +77,22 @@ class SlowPathTest {
     }
 
     @Test
+    void shouldMarkBooksWhileAllReplicasReachThePublishersLate() {
+        List<SimulatedLink> links = Stream.of("publisher-0-0", "publisher-0-1")
+                .flatMap(publisher -> feed.cluster.getReplicas(0).stream()
+                        .map(replica -> feed.simulation.getNetwork().getLink(replica.name(), publisher)))
+                .toList();
+
+        int ageMs = measureUnmarkedAgeMs(
+                6_000, elapsedMs -> links.forEach(link -> link.setFixedDelayNs(MILLISECONDS.toNanos(elapsedMs))));
+        assertThat(ageMs).isLessThan(MAX_UNMARKED_AGE_MS);
+
+        links.forEach(SimulatedLink::reset);
+        feed.runFor(8_000);
+        assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
     void shouldAddUpTheDelaysOfTwoTiers() {
         List<SimulatedLink> links = Stream.of(
                         List.of("publisher-0-0", "relay-1-0"),
@@ -87,11 +103,11 @@ class SlowPathTest {
 
         int ageMs = measureUnmarkedAgeMs(
                 10_000,
-                elapsedMs ->
-                        links.forEach(link -> link.setLatencyNs(MILLISECONDS.toNanos(Math.min(210, elapsedMs / 4)))));
+                elapsedMs -> links.forEach(
+                        link -> link.setFixedDelayNs(MILLISECONDS.toNanos(Math.min(400, elapsedMs / 4)))));
 
-        // The relays' limit, the publisher's interval and the subscriber's.
-        assertThat(ageMs).isLessThanOrEqualTo(1_000 + 10 + 100);
+        // The relays' limit, plus one interval until the subscriber's round starts and one for its credit.
+        assertThat(ageMs).isLessThanOrEqualTo(1_000 + 2 * 100);
     }
 
     @Test

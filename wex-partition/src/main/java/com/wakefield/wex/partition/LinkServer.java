@@ -204,6 +204,8 @@ final class LinkServer implements Acceptor {
                         new JournalEnd(watch.seenEpoch(), watch.seenPosition()), watch.seenEpochChecksum());
                 positionWatchers.add(connection);
                 sendSavedPosition(connection);
+            } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID && positionWatchers.contains(connection)) {
+                LinkProber.answerProbe(loop, connection, probeReplyEncoder);
             } else {
                 throw frame.createUnexpectedTypeException();
             }

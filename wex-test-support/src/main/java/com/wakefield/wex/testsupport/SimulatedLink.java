@@ -10,6 +10,7 @@ public final class SimulatedLink {
     private boolean blocked;
     private boolean refusing;
     private long latencyNs = DEFAULT_LATENCY_NS;
+    private long fixedDelayNs;
     private double lossProbability;
     private long latePacketCount;
 
@@ -33,6 +34,12 @@ public final class SimulatedLink {
         onDegraded.run();
     }
 
+    /** Adds {@code delayNs} to the latency of every packet, without jitter. */
+    public void setFixedDelayNs(long delayNs) {
+        fixedDelayNs = delayNs;
+        onDegraded.run();
+    }
+
     /** Sets the share of packets lost. A loss stalls its connection until the retransmission, but no other. */
     public void setLossProbability(double lossProbability) {
         this.lossProbability = lossProbability;
@@ -44,6 +51,7 @@ public final class SimulatedLink {
         blocked = false;
         refusing = false;
         latencyNs = DEFAULT_LATENCY_NS;
+        fixedDelayNs = 0;
         lossProbability = 0;
     }
 
@@ -61,7 +69,7 @@ public final class SimulatedLink {
     }
 
     long drawLatencyNs(RandomGenerator random) {
-        return latencyNs / 2 + random.nextLong(latencyNs + 1);
+        return fixedDelayNs + latencyNs / 2 + random.nextLong(latencyNs + 1);
     }
 
     boolean drawLoss(RandomGenerator random) {

@@ -13,6 +13,8 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -120,6 +122,8 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
     public void onFrame(Connection connection, Frame frame) {
         if (frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
             publisher = connection;
+        } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID) {
+            connection.append(new LinkProbeReplyEncoder());
         }
     }
 
