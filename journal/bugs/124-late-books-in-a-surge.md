@@ -97,3 +97,14 @@ longest staleness was 643 and 352 ms. They show two things:
 - **Cold subscriber code is an unlikely cause.** The healthy group's thread read up to 88,000 books/s without a pause or warm-up. Its subscriptions allow 150,000/s at any order rate.
 
 The generator's pinning and warm-up are as in fbfc45e. Contention on the shared CPUs of a pinned cluster, and a delay in the publishers or relays at the full rate, remain untested.
+
+### A slow path was never marked
+
+Slow relays and links in simulation gave the same symptom every time. That was [bug 372](372-old-books-behind-a-slow-path.md), which is fixed. Whether it caused the cases
+above is not known: their records are gone, and the surge has not been repeated on such a machine. A backlog in the generator's thread also still fits them.
+
+What remains is the last hop. If the subscriber's own connection carries less than one image of its books in two seconds, or delays them that long without a silence, they are old and unmarked.
+With 1,000 deep books, a latency of 300 ms gave 5 to 7 s, and a last relay that ran for 0.1 ms in every 180 ms gave 3.9 s. Ten books stayed under 0.7 s in both.
+The relay gets the same pongs at the same times as from a slow reader, which is promised fewer books and for which `wex check` allows the time of an image. Marks would also use the
+credit that the books lack. Only the client could set them, from probes of its own, which would mark most books of every slow reader. That was not built.
+`SlowPathTest.shouldMarkBooksWhileTheSubscribersOwnLinkIsSlow` is an expected failure.
