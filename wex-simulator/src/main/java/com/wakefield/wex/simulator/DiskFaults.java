@@ -19,6 +19,7 @@ final class DiskFaults {
     private final RandomGenerator random;
     private final UndoSchedule undoSchedule;
     private final Map<String, SimulatedDisk.Image> diskImagesByNode = new HashMap<>();
+    private long failedSyncStallEndNs;
 
     DiskFaults(RandomGenerator random, UndoSchedule undoSchedule) {
         this.random = random;
@@ -101,9 +102,15 @@ final class DiskFaults {
     void failNextSync(SimulatedDisk disk) {
         disk.setFailingSyncs(name -> {
             disk.setFailingSyncs(laterName -> false);
+            failedSyncStallEndNs = Math.max(failedSyncStallEndNs, disk.getStallEndNs());
             return true;
         });
         undoSchedule.add(() -> disk.setFailingSyncs(name -> false));
+    }
+
+    /** Returns the latest end of a stall that delays the error of a failed sync. */
+    long getFailedSyncStallEndNs() {
+        return failedSyncStallEndNs;
     }
 
     void failArchive(SimulatedDisk disk) {

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
  */
 final class FaultInjector {
     private static final long MILLISECOND_NS = MILLISECONDS.toNanos(1);
+    private static final long MAX_LATENCY_NS = MILLISECONDS.toNanos(100);
     private static final int BURSTS_PER_FLOOD = 100;
     private static final int FLOOD_REQUEST_COUNT = 25_000;
 
@@ -102,6 +103,14 @@ final class FaultInjector {
         undoSchedule.runAll();
         exchange.getProcesses()
                 .forEach(process -> process.setExitListener(() -> simulation.schedule(0, process::start)));
+    }
+
+    /** Waits for the failed syncs that are still stalled. Their error stops a replica, which is one more failure. */
+    void waitForFailedSyncs() {
+        long remainingNs = diskFaults.getFailedSyncStallEndNs() - simulation.getNowNs();
+        if (remainingNs > 0) {
+            simulation.runFor(Duration.ofNanos(remainingNs + MAX_LATENCY_NS));
+        }
     }
 
     /** Restarts the nodes that still run on files with flipped bits. Only a restart verifies all files. */
@@ -319,7 +328,7 @@ final class FaultInjector {
     }
 
     private long drawLatencyNs() {
-        return simulation.drawLogUniform(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(100));
+        return simulation.drawLogUniform(MILLISECONDS.toNanos(1), MAX_LATENCY_NS);
     }
 
     private long drawClockJumpNs() {

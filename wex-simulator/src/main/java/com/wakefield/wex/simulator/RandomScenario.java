@@ -62,13 +62,19 @@ final class RandomScenario {
         exchange.waitUntilRecovered();
         injector.restartCorruptedNodes();
         if (random.nextBoolean()) {
-            exchange.waitUntilRecovered();
+            waitUntilFaultFree();
             new LastingFailure(exchange).verifyAvailability();
         } else if (random.nextBoolean()) {
-            exchange.waitUntilRecovered();
+            waitUntilFaultFree();
             new PermanentCuts(exchange).verifyAvailability();
         }
         exchange.verify();
+    }
+
+    /** The lasting faults promise availability only if no other replica fails. */
+    private void waitUntilFaultFree() {
+        injector.waitForFailedSyncs();
+        exchange.waitUntilRecovered();
     }
 
     private void runLoadAndFaults() {

@@ -195,6 +195,11 @@ public final class SimulatedDisk implements DiskTree {
         syncStallEndNs = simulation.getNowNs() + durationNs;
     }
 
+    /** Returns the time at which the last stall of writes or syncs ends. */
+    public long getStallEndNs() {
+        return Math.max(writeStallEndNs, syncStallEndNs);
+    }
+
     /** Makes every modification fail. */
     public void setReadOnly(boolean readOnly) {
         this.readOnly = readOnly;
