@@ -18,4 +18,4 @@ Seeds 600108 and 600307 found the same result after a crash between the recovery
 **Test.** `ArchiveFaultTest.shouldNotTakeAJournalThatWasUnreadableAtAnEarlierStartAsEmptied`, `RecoveryTest.shouldSurviveAnotherLostDiskAsSoonAsAnEmptiedReplicaHasRecovered`, and four cases of that class, from `shouldElectNoPrimaryUntilOneOfTwoEmptiedReplicasHasItsDataAgain` on.
 
 **Cost.** One byte in each heartbeat. After two lost disks a set waits for the operator, even if the third journal is complete; copying that journal to a peer keeps the open orders.
-The record of peers is not synced, which delayed a vote on a slow disk, so a power loss soon after a peer has joined can undo it. An old disk looks like a lagging one, so beside a second old or empty disk only another node can reveal the loss ([bug 344](344-backup-hides-two-lost-disks.md)).
+The record of peers is not synced, which delayed a vote on a slow disk, so a power loss soon after a peer has joined can undo it. An old disk could look like a lagging one, so beside a second old or empty disk only another node could reveal the loss ([bug 344](344-backup-hides-two-lost-disks.md)).

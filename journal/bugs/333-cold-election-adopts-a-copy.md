@@ -14,4 +14,4 @@ that both peers lack, although neither is damaged or emptied. Without the ID, th
 
 **Test.** `ForeignDataTest.shouldNotElectACopyThatContinuesTheJournalOfBothPeers`, and `shouldElectTheOnlyJournalWithAnEpochIfItIsNoCopyOrAPeerIsEmptied` for the limits.
 
-**Cost.** A set also waits if one directory was moved, a second is old and the third lags by an epoch. Files that only an earlier release has written have no ID, and are adopted as before ([bug 356](356-copy-without-its-own-id.md)).
+**Cost.** A set also waits if one directory was moved, a second is old and the third lags by an epoch. Not every copy has its own ID ([bug 356](356-copy-without-its-own-id.md)).

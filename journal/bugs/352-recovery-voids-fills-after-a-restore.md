@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `RecoverPartitionIT.shouldKeepOnRequestWhatARestoredPartitionSavedBeforeALatePublisherHaltedIt` and `RecoveryEvidenceTest.shouldOfferWhatARestoredSetHasSavedButNoUnsavedEntry`.
 
-**Cost.** Neither position is right for every member. The proposal voids the later fills, and with the later position no notice names the reports that the restore lost. That remains part of [bug 256](256-recovery-voids-intact-fills.md).
+**Cost.** Neither position is right for every member. The proposal voids the later fills, and with the later position no notice names the reports that the restore lost. The first is part of [bug 256](256-recovery-voids-intact-fills.md), and the second is [bug 364](364-notices-omit-lost-reports.md).

@@ -43,6 +43,9 @@
     <field name="priority" id="30" type="OptionalUint16" sinceVersion="3" description="As a primary, by its node's measure."/>
     <field name="journalLost" id="31" type="BooleanType" sinceVersion="3"
       description="The sender started without a journal that it may once have had, and has not recovered since."/>
+    <field name="journalOutdated" id="32" type="BooleanType" sinceVersion="3"
+      description="The sender started with a backup of its journal, and has not recovered since."/>
+    <field name="lastEpochChecksum" id="33" type="OptionalInt32" sinceVersion="3" description="Of lastEpoch's first entry."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">

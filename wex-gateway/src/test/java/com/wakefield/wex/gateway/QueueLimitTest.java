@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.MutableLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,14 +80,14 @@ class QueueLimitTest {
         exchange.runForMs(3);
         long newOrderId = member.sendOrder(ACME);
         exchange.runForMs(3);
-        primary.resume();
+        int wakeUpUs = resumePrimary();
 
         ReportDecoder refusal = member.waitForAnswer(oldOrderId);
         assertThat(refusal.reportType()).isEqualTo(BUSY);
         assertThat(refusal.reportSequence()).isEqualTo(2);
-        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000);
+        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000 + wakeUpUs);
         assertThat(member.waitForAnswer(newOrderId).reportType()).isEqualTo(ACCEPTED);
-        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000);
+        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000 + wakeUpUs);
         exchange.waitForAnswers(dropCopy);
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, BUSY, ACCEPTED);
     }
@@ -214,6 +216,16 @@ class QueueLimitTest {
         assertThat(answers)
                 .filteredOn(answer -> answer.reportType() == ACCEPTED)
                 .allMatch(answer -> answer.timestampNs() - sendTimesByOrderId.get(answer.orderId()) < 7_000_000);
+    }
+
+    /** Returns the microseconds until the primary's first iteration, during which its input still waits. */
+    private int resumePrimary() {
+        long startNs = exchange.getSimulation().getNowNs();
+        MutableLong wakeUpNs = new MutableLong();
+        primary.resume();
+        primary.execute(() -> wakeUpNs.set(exchange.getSimulation().getNowNs()));
+        exchange.getSimulation().runUntil(() -> wakeUpNs.get() > 0, Duration.ofMillis(1));
+        return (int) TimeUnit.NANOSECONDS.toMicros(wakeUpNs.get() - startNs);
     }
 
     private void sendOrdersForMs(int durationMs) {

@@ -133,6 +133,11 @@ final class JournalFollower {
         return new SeenEntry(seenEpoch, isStartVerified() ? position : 0, seenEpochChecksum);
     }
 
+    /** Like {@link #getSeenEntry}, but includes what an earlier process has seen. */
+    SeenEntry getLastKnownEntry() {
+        return isStartVerified() || earlierSeenEntry.epoch() == 0 ? getSeenEntry() : earlierSeenEntry;
+    }
+
     boolean isStartVerified() {
         return position >= start.position();
     }

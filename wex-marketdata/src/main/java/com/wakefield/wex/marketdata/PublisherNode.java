@@ -122,7 +122,7 @@ public final class PublisherNode implements ManagedNode {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
-        registry.register(SeenEntry.QUERY, (operator, query) -> follower.getSeenEntry());
+        registry.register(SeenEntry.QUERY, (operator, query) -> follower.getLastKnownEntry());
         registry.register(DeliveryOperations.POLL_ITCH_READERS, (operator, request) -> itchFeed.listReaders());
         registry.register(
                 DeliveryOperations.POLL_BACKLOGS,

@@ -215,6 +215,9 @@ final class Election {
         if (round.phase == VotePhase.PRE_VOTE) {
             // The best journal of a cold election lacks no saved entry. The votes count only once that is stored.
             state.tryClearLostJournal();
+            if (round.cold) {
+                recordColdStart(state.getEpoch() + 1);
+            }
             state.adoptEpoch(state.getEpoch() + 1);
             startBallot(new Ballot(VotePhase.VOTE, round.nonce, round.cold), lastVoter);
         } else if (round.phase == VotePhase.VOTE && round.cold) {
@@ -223,6 +226,11 @@ final class Election {
             LOG.info("won the {} election of epoch {}", round.cold ? "cold" : "normal", state.getEpoch());
             startAsPrimary(round.cold || storage.getJournalEnd().position() == 0 ? Kind.COLD_ELECTION : Kind.FAILOVER);
         }
+    }
+
+    private void recordColdStart(long epoch) {
+        storage.getSavedEndRecord().onColdStart(epoch);
+        state.recordColdStart(epoch, storage.getSavedEndRecord().getPosition());
     }
 
     private void startAsPrimary(Kind kind) {
@@ -299,20 +307,22 @@ final class Election {
             stopIfJournalsStayEmpty();
             return false;
         }
-        // An emptied directory has no record of its end. An operator's recovery empties two on purpose.
+        // An emptied or restored directory has no record of its end. An operator's recovery empties two on purpose.
         boolean isDamaged = reachedEnd.isAfter(ownEnd);
         boolean countsEmptied = isDamaged || (savedPosition > 0 && !storage.hasPendingRecovery());
         long damagedCount = peerSet.getPeers().stream()
-                .filter(peer -> peer.getStatus().syncedEnd().isAfter(ownEnd) || (countsEmptied && wasEmptied(peer)))
+                .filter(peer -> peer.getStatus().syncedEnd().isAfter(ownEnd)
+                        || (countsEmptied
+                                && (wasEmptied(peer) || peer.getStatus().journalOutdated())))
                 .count();
-        if (isDamaged || (countsEmptied && state.hasLostJournal())) {
+        if (isDamaged || (countsEmptied && (state.hasLostJournal() || state.hasOutdatedJournal()))) {
             damagedCount++;
         }
         boolean mayHaveLostEntries = damagedCount >= 2 || savedPosition > ownEnd.position();
         if (mayHaveLostEntries && !reportedLostEntries) {
             reportedLostEntries = true;
             LOG.error(
-                    "cannot elect a primary: this journal is the most advanced and ends at {}, but {} once reached further or are emptied, and position {} was saved; mount any missing data volume, or unless this data is from a copy of the cluster, see wex admin recover-partition",
+                    "cannot elect a primary: this journal is the most advanced and ends at {}, but {} once reached further or are emptied or restored, and position {} was saved; mount any missing data volume, or unless this data is from a copy of the cluster, see wex admin recover-partition",
                     ownEnd,
                     damagedCount,
                     savedPosition);
@@ -332,24 +342,35 @@ final class Election {
      */
     private boolean isOwnHistory() {
         long savedPosition = storage.getSavedEndRecord().getPosition();
-        JournalIndex index = storage.getJournal().getIndex();
-        long savedEpoch = index.getEndAt(savedPosition).lastEpoch();
+        long savedEpoch =
+                storage.getJournal().getIndex().getEndAt(savedPosition).lastEpoch();
+        List<Peer> compatiblePeers = peerSet.getPeers().stream()
+                .filter(peer -> !hasOtherHistory(peer.getStatus()))
+                .toList();
+        // Two peers with another history exit instead, and name the difference. One would leave a quorum.
         boolean isForeign = state.hasCopiedData()
-                && peerSet.getPeers().stream()
-                        .allMatch(peer -> !wasEmptied(peer)
-                                && peer.getStatus().journalEnd().lastEpoch() < savedEpoch
-                                && peer.getStatus().syncedEnd().lastEpoch() < savedEpoch);
-        // Two peers with saved entries that this journal lacks exit instead, and name the difference.
-        isForeign &= !peerSet.getPeers().stream()
-                .map(Peer::getStatus)
-                .allMatch(status -> status.recordedSavedPosition()
-                        > index.getEndOfEpoch(status.journalEnd().lastEpoch()).position());
+                && !compatiblePeers.isEmpty()
+                && (compatiblePeers.size() == 1 || compatiblePeers.stream().noneMatch(this::wasEmptied))
+                && compatiblePeers.stream()
+                        .map(Peer::getStatus)
+                        .allMatch(status -> status.journalEnd().lastEpoch() < savedEpoch
+                                && status.syncedEnd().lastEpoch() < savedEpoch);
         if (isForeign && !reportedLostEntries) {
             reportedLostEntries = true;
             LOG.error(
-                    "cannot elect a primary: this data was copied from another directory, and has a saved epoch that both peers lack; if it is from a copy of the cluster, move it away, and otherwise copy it to a peer too");
+                    "cannot elect a primary: this data is from another directory or an earlier release, and has a saved epoch that both peers lack; if it is from a copy of the cluster, move it away, and otherwise copy it to a peer too");
         }
         return !isForeign;
+    }
+
+    /** Returns whether the journal of a peer has another epoch of the same number, or saved entries that this lacks. */
+    private boolean hasOtherHistory(Peer.Status status) {
+        JournalIndex index = storage.getJournal().getIndex();
+        JournalEnd end = status.journalEnd();
+        long savedPosition = status.recordedSavedPosition();
+        return !index.matchesFirstChecksum(end.lastEpoch(), status.lastEpochChecksum())
+                || (savedPosition <= end.position()
+                        && savedPosition > index.getEndOfEpoch(end.lastEpoch()).position());
     }
 
     /** An operator confirms a recovery on one host after another, which removes their evidence of the loss. */
@@ -419,6 +440,9 @@ final class Election {
 
     private boolean decideVote(Peer candidate, VoteRequestDecoder request) {
         boolean granted = isEligible(candidate, request);
+        if (granted && Booleans.decode(request.cold())) {
+            recordColdStart(request.epoch());
+        }
         state.adoptEpoch(request.epoch());
         if (granted) {
             grantedNonce = request.nonce();

@@ -25,6 +25,7 @@ import org.agrona.collections.MutableLong;
  * @param highestEpoch the highest that the replica has seen
  * @param savedPositions those up to which the directory's files show the journal as saved
  * @param hasSavedEndRecord whether one of those positions is recent
+ * @param coldStarts newest first
  * @param readError the I/O error at the end of the intact entries
  */
 public record JournalSummary(
@@ -34,10 +35,11 @@ public record JournalSummary(
         long highestEpoch,
         List<Long> savedPositions,
         boolean hasSavedEndRecord,
+        List<ColdStart> coldStarts,
         Optional<String> haltCause,
         Optional<String> readError) {
-    public static final JournalSummary EMPTY =
-            new JournalSummary(new JournalIndex(), 0, 0, 0, List.of(), false, Optional.empty(), Optional.empty());
+    public static final JournalSummary EMPTY = new JournalSummary(
+            new JournalIndex(), 0, 0, 0, List.of(), false, List.of(), Optional.empty(), Optional.empty());
 
     /** Reads the whole journal, on the calling thread. */
     public static JournalSummary read(Disk disk, LogSizes sizes) {
@@ -50,6 +52,8 @@ public record JournalSummary(
                 new TreeSet<>(LongStream.of(recordedPositions).boxed().toList());
         SnapshotStore.readHeaders(disk)
                 .forEach(header -> savedPositions.add(header.journalIndex().getEndPosition()));
+        List<ColdStart> coldStarts = ColdStart.readAll(disk);
+        coldStarts.forEach(start -> savedPositions.add(start.savedPosition()));
         long reachedPosition = JournalSyncer.readSyncedEnd(disk).position();
         Optional<String> readError = Optional.empty();
         try {
@@ -75,6 +79,7 @@ public record JournalSummary(
                 Math.max(index.getEnd().lastEpoch(), ValueFile.read(disk, ReplicaState.FILE_NAME, 1)[0]),
                 List.copyOf(savedPositions),
                 recordedPositions[0] > 0,
+                coldStarts,
                 HaltMarker.readCause(disk),
                 readError);
     }
@@ -83,7 +88,12 @@ public record JournalSummary(
         return intactEntries.getEndPosition();
     }
 
-    long getLastEpoch() {
+    /** Returns the saved entry for whose loss the replica has halted. */
+    public Optional<SavedEntry> findLostEntry() {
+        return haltCause.flatMap(SavedEntry::findInText);
+    }
+
+    public long getLastEpoch() {
         return intactEntries.getEnd().lastEpoch();
     }
 }

@@ -29,7 +29,9 @@ final class Peer {
             JournalEnd syncedEnd,
             long appliedPosition,
             long recordedSavedPosition,
-            boolean journalLost) {}
+            boolean journalLost,
+            boolean journalOutdated,
+            int lastEpochChecksum) {}
 
     private final int index;
     private final ReplicaOptions options;
@@ -165,7 +167,9 @@ final class Peer {
                 new JournalEnd(message.syncedEpoch(), message.syncedPosition()),
                 message.appliedPosition(),
                 message.recordedSavedPosition(),
-                Booleans.decode(message.journalLost()));
+                Booleans.decode(message.journalLost()),
+                Booleans.decode(message.journalOutdated()),
+                message.lastEpochChecksum());
     }
 
     @Override

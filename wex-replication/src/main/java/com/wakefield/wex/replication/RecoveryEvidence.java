@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * later primary has then answered their orders differently, and has used their numbers for other events.
  *
  * @param journals those of the set that are on this host
- * @param seenEntries what running gateways and publishers have seen
+ * @param seenEntries what running gateways and publishers have seen, and what this host's replicas have recorded as
+ *     saved
  * @param recordedRecovery from the start records of this host
  */
 public record RecoveryEvidence(
@@ -64,6 +65,11 @@ public record RecoveryEvidence(
                 forkPosition = Math.min(forkPosition, commonPosition);
             }
         }
+        List<ColdStart> forks = listPossibleForks(journal);
+        if (!forks.isEmpty()) {
+            forkPosition = Math.min(
+                    forkPosition, index.getEndOfEpoch(forks.get(0).epoch() - 1).position());
+        }
         long limitPosition = includesFork ? intactPosition : forkPosition;
         long validPosition = findValidPosition(journal);
         return positions.stream()
@@ -71,6 +77,34 @@ public record RecoveryEvidence(
                 .filter(position -> position <= limitPosition)
                 .max()
                 .orElse(0);
+    }
+
+    /**
+     * Returns the cold starts at which {@code journal} may have lost the whole epoch of a saved entry, newest first.
+     * The set may have used the numbers of the lost epochs again, so that epoch's number is only an upper bound.
+     */
+    public List<ColdStart> listPossibleForks(JournalSummary journal) {
+        JournalIndex index = journal.intactEntries();
+        long savedEpoch = index.getEndAt(Math.min(
+                        journal.getIntactPosition(),
+                        journal.savedPositions().stream()
+                                .max(Comparator.naturalOrder())
+                                .orElse(0L)))
+                .lastEpoch();
+        // Without a halt or a saved epoch that is at least as high, the journal may only be lagging.
+        return Stream.concat(
+                        listLostEntries(),
+                        seenEntries.stream()
+                                .filter(entry -> entry.end().position() > 0
+                                        && entry.end().lastEpoch() <= savedEpoch))
+                .filter(entry -> entry.getRecoveryNumber() == Recoveries.getRecoveryNumber(journal.getLastEpoch())
+                        && !entry.hasEpochIn(index))
+                .map(entry -> index.getEndOfEpoch(entry.end().lastEpoch() - 1).position())
+                .min(Comparator.naturalOrder())
+                .map(maxPosition -> journal.coldStarts().stream()
+                        .filter(start -> index.getEndOfEpoch(start.epoch() - 1).position() <= maxPosition)
+                        .toList())
+                .orElse(List.of());
     }
 
     /** Returns the end of the intact entries of {@code journal} that no later recovery may have declared void. */
@@ -102,11 +136,12 @@ public record RecoveryEvidence(
     }
 
     private Stream<SavedEntry> listSavedEntries() {
-        return Stream.concat(
-                        seenEntries.stream(),
-                        journals.stream()
-                                .flatMap(journal -> journal.haltCause().flatMap(SavedEntry::findInText).stream()))
+        return Stream.concat(seenEntries.stream(), listLostEntries())
                 .filter(entry -> entry.end().lastEpoch() > 0);
+    }
+
+    private Stream<SavedEntry> listLostEntries() {
+        return journals.stream().flatMap(journal -> journal.findLostEntry().stream());
     }
 
     /** An entry is saved if two replicas have stored it during its own epoch. */

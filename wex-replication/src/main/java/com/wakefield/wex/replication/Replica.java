@@ -221,10 +221,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     }
 
     /**
-     * Returns whether this replica has started without a journal that it may once have had, and not recovered since.
+     * Returns whether this replica has started without a journal that it may once have had, or with a backup of it, and
+     * not recovered since.
      */
     public boolean hasLostJournal() {
-        return state.hasLostJournal();
+        return state.hasLostJournal() || state.hasOutdatedJournal();
     }
 
     /** Returns whether an operator's recovery has chosen this journal, and the set has yet to resume from it. */

@@ -178,6 +178,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             peerSet.broadcastStatus();
         }
         storage.recordSavedPosition(nowNs, state.getEpoch(), state.getSavedPosition());
+        state.recordExternalEpoch(storage.getExternalSavedEnd().getSyncedEpoch());
         storage.poll(nowNs);
         workCount += storage.applyUpTo(state.getSavedPosition());
         logMaintainer.poll(nowNs);
@@ -201,6 +202,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .divergentPeerCount((short) divergenceDetector.getDivergentPeerCount())
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
                 .journalLost(Booleans.encode(state.hasLostJournal()))
+                .journalOutdated(Booleans.encode(state.hasOutdatedJournal()))
+                .lastEpochChecksum(storage.getJournal().getIndex().getFirstChecksum(end.lastEpoch()))
                 .priority(computeAnnouncedPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)

@@ -17,7 +17,10 @@ import java.util.List;
 final class ReplicaState implements AutoCloseable {
     static final String FILE_NAME = "epoch";
 
+    private static final long UNKNOWN_DIRECTORY_ID = -1;
+
     private final ReplicaOptions options;
+    private final Disk disk;
     private final Worker worker;
     private final Clock clock;
     private final List<Runnable> storeListeners = new ArrayList<>();
@@ -27,6 +30,7 @@ final class ReplicaState implements AutoCloseable {
     private final long directoryId;
     private long recoveredDirectoryId;
     private long knownCopyBits;
+    private long externalEpoch;
     private long epoch;
     private long fileEpoch;
     private long storeDurationNs;
@@ -35,15 +39,19 @@ final class ReplicaState implements AutoCloseable {
     private boolean journalLost;
     private boolean clearingJournalLost;
 
+    // Each start derives this from the external record, so it is not stored.
+    private boolean outdated;
+
     // A disk may be empty, old or short of its tail, and a replica cannot tell. So every start is a recovery.
     private ReplicaRole role = ReplicaRole.RECOVERING;
 
     ReplicaState(EventLoop loop, Disk disk, ReplicaOptions options, Storage<?> storage, Runnable onEpochChange) {
         this.options = options;
+        this.disk = disk;
         this.worker = loop.createWorker("epoch-writer");
         this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
-        long[] stored = ValueFile.read(disk, FILE_NAME, 4 + generations.length);
+        long[] stored = ValueFile.read(disk, FILE_NAME, 5 + generations.length);
         epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
         // In a directory that has survived, an empty journal is unsynced, unreadable or damaged. The last two can be
         // undone without a recovery, and synced-end shows them.
@@ -52,8 +60,17 @@ final class ReplicaState implements AutoCloseable {
                 || (isNewDirectory
                         && storage.getJournalEnd().position() == 0
                         && storage.getStartRecord().mayHaveBeenCopy());
+        outdated = storage.isOutdated();
         directoryId = DirectoryIds.readId(disk);
         recoveredDirectoryId = isNewDirectory ? directoryId : stored[2 + generations.length];
+        long recordedEpoch =
+                storage.getExternalSavedEnd().getInitialEntry().end().lastEpoch();
+        externalEpoch = Math.min(stored[4 + generations.length], recordedEpoch);
+        // An earlier release stored no ID. A block-level clone keeps the ID, but has run with another external record.
+        if ((isNewDirectory && stored[0] > 0)
+                || (recordedEpoch > 0 && stored[4 + generations.length] > recordedEpoch)) {
+            recoveredDirectoryId = UNKNOWN_DIRECTORY_ID;
+        }
         knownCopyBits = stored[3 + generations.length];
         Arrays.setAll(
                 generations,
@@ -75,6 +92,7 @@ final class ReplicaState implements AutoCloseable {
 
     void setRole(ReplicaRole role) {
         this.role = role;
+        outdated &= isRecovering();
         if ((journalLost || hasCopiedData()) && !isRecovering()) {
             journalLost = false;
             recoveredDirectoryId = directoryId;
@@ -87,6 +105,11 @@ final class ReplicaState implements AutoCloseable {
      */
     boolean hasLostJournal() {
         return journalLost;
+    }
+
+    /** Returns whether this replica has started with a backup of its journal, and not recovered since. */
+    boolean hasOutdatedJournal() {
+        return outdated;
     }
 
     /**
@@ -103,7 +126,9 @@ final class ReplicaState implements AutoCloseable {
         return !clearingJournalLost;
     }
 
-    /** Returns whether the files were written in another directory, and this replica has not recovered since. */
+    /**
+     * Returns whether the files may have been written in another directory, and this replica has not recovered since.
+     */
     boolean hasCopiedData() {
         return recoveredDirectoryId != directoryId;
     }
@@ -116,9 +141,15 @@ final class ReplicaState implements AutoCloseable {
     void recordKnownCopy(int replicaIndex) {
         if (!isKnownCopy(replicaIndex)) {
             knownCopyBits |= 1L << replicaIndex;
-            // A sync would delay this replica's next vote on a slow disk.
-            long[] values = getFileValues();
-            worker.execute(() -> file.write(values));
+            writeWithoutSync();
+        }
+    }
+
+    /** Records that this directory was in use when the {@link ExternalSavedEnd} was synced in {@code syncedEpoch}. */
+    void recordExternalEpoch(long syncedEpoch) {
+        if (syncedEpoch > externalEpoch) {
+            externalEpoch = syncedEpoch;
+            writeWithoutSync();
         }
     }
 
@@ -157,6 +188,12 @@ final class ReplicaState implements AutoCloseable {
             storeEpoch(epoch);
             onEpochChange.run();
         }
+    }
+
+    /** Call this before adopting {@code newEpoch} in a cold election, so that the vote waits for this record too. */
+    void recordColdStart(long newEpoch, long recordedSavedPosition) {
+        ColdStart start = new ColdStart(newEpoch, recordedSavedPosition, clock.getWallClockNs());
+        worker.execute(() -> start.store(disk));
     }
 
     /** Starts to raise the epoch in the file. Doing so before {@link #adoptEpoch} takes the sync out of a handover. */
@@ -228,8 +265,15 @@ final class ReplicaState implements AutoCloseable {
             generations[2],
             journalLost ? 1 : 0,
             recoveredDirectoryId,
-            knownCopyBits
+            knownCopyBits,
+            externalEpoch
         };
+    }
+
+    /** A sync would delay this replica's next vote on a slow disk. */
+    private void writeWithoutSync() {
+        long[] values = getFileValues();
+        worker.execute(() -> file.write(values));
     }
 
     private void store() {

@@ -50,6 +50,10 @@ final class RollbackDetector {
                 storage.getStartRecord().getRecoveryNumber(), (int) ValueFile.read(disk, RECOVERY_FILE_NAME, 1)[0]);
         long recoveryEpoch = Recoveries.moveCounter(0, recoveryNumber);
         addSeenEntry(new JournalEnd(recoveryEpoch, 0), JournalIndex.UNKNOWN_CHECKSUM);
+        SavedEntry recorded = storage.getExternalSavedEnd().getInitialEntry();
+        if (storage.isOutdated()) {
+            addSeenEntry(recorded.end(), recorded.epochChecksum());
+        }
     }
 
     void addSeenEntry(JournalEnd end, int epochChecksum) {

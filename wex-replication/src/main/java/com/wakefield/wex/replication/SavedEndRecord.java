@@ -1,7 +1,5 @@
 package com.wakefield.wex.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.log.ValueFile;
@@ -19,23 +17,20 @@ final class SavedEndRecord implements AutoCloseable {
     static final String FILE_NAME = LogVerifier.SAVED_END_FILE_NAME;
 
     private static final String EARLIER_EPOCH_FILE_NAME = "earlier-saved-end";
-    private static final long WRITE_INTERVAL_NS = MILLISECONDS.toNanos(10);
-    private static final long SYNC_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
     private final Disk disk;
     private final ValueFile file;
     private final Worker worker;
+    private final RecordWriter writer;
     private long position;
-
-    private long nextWriteNs;
-    private long nextSyncNs;
-    private boolean dirty;
+    private long coldEpoch;
 
     SavedEndRecord(Disk disk, Worker worker) {
         this.disk = disk;
         this.position = readPositions(disk)[0];
         this.file = new ValueFile(disk, FILE_NAME);
         this.worker = worker;
+        this.writer = new RecordWriter(worker::execute, file::sync);
         // This repairs a damaged file.
         file.write(position);
     }
@@ -49,40 +44,37 @@ final class SavedEndRecord implements AutoCloseable {
         return position;
     }
 
+    /**
+     * Records no further position before {@code epoch}. A cold election that lacks saved entries can save an unsaved
+     * tail, which an operator's recovery must not take as saved before the loss.
+     */
+    void onColdStart(long epoch) {
+        coldEpoch = epoch;
+    }
+
     void requireLinked() {
         file.requireLinked();
     }
 
     void poll(long nowNs, JournalIndex index, long savedAndSyncedPosition) {
-        if (nowNs < nextWriteNs) {
-            return;
-        }
-        if (dirty && nowNs >= nextSyncNs) {
-            dirty = false;
-            submitTask(nowNs, file::sync);
-        } else if (savedAndSyncedPosition > position) {
-            if (index.getEndAt(savedAndSyncedPosition).lastEpoch()
-                    != index.getEndAt(position).lastEpoch()) {
+        writer.poll(nowNs);
+        if (savedAndSyncedPosition > position && writer.canWrite(nowNs)) {
+            long epoch = index.getEndAt(savedAndSyncedPosition).lastEpoch();
+            if (epoch < coldEpoch) {
+                return;
+            }
+            if (epoch != index.getEndAt(position).lastEpoch()) {
                 long earlierPosition = position;
                 worker.execute(() -> storeEarlierPosition(earlierPosition));
             }
             position = savedAndSyncedPosition;
-            if (!dirty) {
-                dirty = true;
-                nextSyncNs = nowNs + SYNC_INTERVAL_NS;
-            }
-            submitTask(nowNs, () -> file.write(savedAndSyncedPosition));
+            writer.submitWrite(nowNs, () -> file.write(savedAndSyncedPosition));
         }
     }
 
     @Override
     public void close() {
         file.close();
-    }
-
-    private void submitTask(long nowNs, Runnable task) {
-        nextWriteNs = Long.MAX_VALUE;
-        worker.execute(task, () -> nextWriteNs = nowNs + WRITE_INTERVAL_NS);
     }
 
     private void storeEarlierPosition(long earlierPosition) {

@@ -31,7 +31,7 @@ public record SavedEntry(JournalEnd end, int epochChecksum) {
                 && index.matchesFirstChecksum(end.lastEpoch(), epochChecksum);
     }
 
-    int getRecoveryNumber() {
+    public int getRecoveryNumber() {
         return Recoveries.getRecoveryNumber(end.lastEpoch());
     }
 

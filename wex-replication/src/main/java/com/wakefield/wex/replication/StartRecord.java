@@ -122,7 +122,7 @@ public final class StartRecord {
         return fileName + " in " + disk;
     }
 
-    private static String getFileName(String setName, int replicaIndex) {
+    static String getFileName(String setName, int replicaIndex) {
         return setName + "." + replicaIndex;
     }
 

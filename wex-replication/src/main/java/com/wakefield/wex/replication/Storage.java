@@ -40,6 +40,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     private final Snapshotter<S> snapshotter;
     private final StartRecord startRecord;
     private final SavedEndRecord savedEndRecord;
+    private final ExternalSavedEnd externalSavedEnd;
     private Applier<S> applier;
     private long restoredPosition;
     private long restoredOutputPosition;
@@ -58,6 +59,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         savedEndRecord = new SavedEndRecord(disk, loop.createWorker("saved-record"));
         JournalEnd snapshotEnd = snapshot.journalIndex().getEnd();
         failures = new BackgroundFailures(loop);
+        externalSavedEnd = new ExternalSavedEnd(loop, recordDisk, options, startRecord, failures);
         journal =
                 new Journal(loop, disk, options.logSizes(), failures, snapshot.journalIndex(), options.syncBeforeAck());
         syncer = new JournalSyncer(loop, disk, journal);
@@ -74,6 +76,9 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
                     "the journal is damaged at position {}, having reached {}; it will be repaired from the primary",
                     journal.getEndPosition(),
                     syncer.getSyncedEnd().position());
+        }
+        if (isOutdated()) {
+            LOG.warn("the data directory is empty or restored: it lacks {}", externalSavedEnd.getInitialEntry());
         }
     }
 
@@ -112,6 +117,18 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return savedEndRecord;
     }
 
+    ExternalSavedEnd getExternalSavedEnd() {
+        return externalSavedEnd;
+    }
+
+    /** Returns whether an earlier process has saved an entry of which no file in the data directory has a record. */
+    boolean isOutdated() {
+        JournalEnd recordedEnd = externalSavedEnd.getInitialEntry().end();
+        return recordedEnd.isAfter(getJournalEnd())
+                && recordedEnd.isAfter(getReachedEnd(true))
+                && recordedEnd.position() > savedEndRecord.getPosition();
+    }
+
     /** Returns a position that the saved entries are recorded to reach, although this journal may have lost them. */
     long getRecordedSavedPosition() {
         return Math.max(savedEndRecord.getPosition(), startRecord.hasStarted() ? LogRecord.HEADER_LENGTH : 0);
@@ -122,7 +139,11 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         if (savedPosition > 0) {
             startRecord.onEntrySaved(nowNs, Recoveries.getRecoveryNumber(epoch), journal.getIndex());
         }
-        savedEndRecord.poll(nowNs, journal.getIndex(), Math.min(savedPosition, syncer.getSyncedPosition()));
+        long position = Math.min(savedPosition, syncer.getSyncedPosition());
+        savedEndRecord.poll(nowNs, journal.getIndex(), position);
+        if (startRecord.isDurable()) {
+            externalSavedEnd.poll(nowNs, journal.getIndex(), Math.min(position, savedEndRecord.getPosition()));
+        }
     }
 
     OutputLog getOutputLog() {
@@ -196,7 +217,7 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(syncer, savedEndRecord, journal, outputLog, applier.getStateMachine());
+        CloseHelper.closeAll(syncer, savedEndRecord, externalSavedEnd, journal, outputLog, applier.getStateMachine());
     }
 
     private static void loadFirstChecksums(Disk disk, LogSizes sizes, JournalIndex index) {

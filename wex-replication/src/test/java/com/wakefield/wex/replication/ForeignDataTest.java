@@ -12,10 +12,12 @@ import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.transport.DirectoryIds;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -186,13 +188,12 @@ class ForeignDataTest {
             }
             replicaSet.restartAll();
         }));
-        intactReplicas.forEach(replica -> replica.getDisk().delete(SavedEndRecord.FILE_NAME));
+        replicas.forEach(replica -> replica.getDisk().delete(SavedEndRecord.FILE_NAME));
 
         assertIntactReplicasStop("lacks the saved entries of epoch 2");
     }
 
     @Test
-    @ExpectedFailure(bug = 356, message = "replicas that serve the copy's journal")
     void shouldNotElectACopyWhoseEpochFileIsOfAnEarlierRelease() {
         installOnLastReplica(replicaSet.runOnCopy(replicaSet.createImages(), () -> {
             replicaSet.restartAll();
@@ -207,6 +208,60 @@ class ForeignDataTest {
         replicaSet.finishBackgroundWork();
 
         assertThat(replicas).as("replicas that serve the copy's journal").noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    void shouldNotElectABlockLevelCloneThatHasKeptTheDirectoryId() {
+        replicaSet.finishBackgroundWork();
+        installOnLastReplica(replicaSet.runOnCopy(replicaSet.createImages(), () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+        }));
+        keepDirectoryIdOfLastReplica();
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+        replicas.forEach(TestReplica::crash);
+
+        replicas.forEach(TestReplica::start);
+
+        assertSetResumesOnceTheLastDiskIsEmptied();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 356, message = "replicas that serve the copy's journal")
+    void shouldNotElectACloneOfAWholeMachine() {
+        List<SimulatedDisk.Image> recordImages = new ArrayList<>();
+        installOnLastReplica(replicaSet.runOnCopy(replicaSet.createImages(), () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+            recordImages.add(lastReplica.getRecordDisk().createImage());
+        }));
+        lastReplica.getRecordDisk().restoreImage(recordImages.get(0));
+        keepDirectoryIdOfLastReplica();
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).as("replicas that serve the copy's journal").noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    void shouldNotElectACopyWithTheEpochNumberOfOnePeerWhileTheOtherLags() {
+        List<SimulatedDisk.Image> copiedImages = replicaSet.createImages();
+        replicaSet.restartAll();
+        replicaSet.saveInputs(3);
+        installOnLastReplica(replicaSet.runOnCopy(copiedImages, () -> {
+            replicaSet.restartAll();
+            replicaSet.saveInputs(9);
+            replicaSet.finishBackgroundWork();
+        }));
+        replicas.get(1).restoreMachine(copiedImages.get(1));
+
+        replicas.forEach(TestReplica::start);
+
+        assertSetResumesOnceTheLastDiskIsEmptied();
     }
 
     @Test
@@ -238,7 +293,7 @@ class ForeignDataTest {
         replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
         replicas.get(0).getDisk().flipBit("journal-0000000000000000.log", SegmentHeader.LENGTH + 700, 0);
-        replicas.get(1).getDisk().restoreImage(laggingImage);
+        replicas.get(1).restoreMachine(laggingImage);
         installOnLastReplica(lastReplica.getDisk().createImage());
 
         replicas.forEach(TestReplica::start);
@@ -277,7 +332,7 @@ class ForeignDataTest {
         replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
         replicas.get(0).getDisk().restoreImage(oldImage);
-        replicas.get(1).getDisk().restoreImage(laggingImage);
+        replicas.get(1).restoreMachine(laggingImage);
         if (isCopy) {
             installOnLastReplica(lastReplica.getDisk().createImage());
             replicas.get(0).getDisk().wipe();
@@ -316,10 +371,7 @@ class ForeignDataTest {
     /** Saves inputs, and returns a disk of {@code foreignDay} with a higher epoch. */
     private SimulatedDisk.Image createForeignImage(ClusterDay foreignDay) {
         replicaSet.saveInputs(5);
-        List<SimulatedDisk.Image> recordImages = replicas.stream()
-                .map(replica -> replica.getRecordDisk().createImage())
-                .toList();
-        SimulatedDisk.Image image = replicaSet.runOnCopy(replicaSet.createImages(), () -> {
+        return replicaSet.runOnCopy(replicaSet.createImages(), () -> {
             replicas.forEach(replica -> replica.getDisk().wipe());
             replicas.forEach(replica -> replica.getRecordDisk().wipe());
             replicaSet.setDay(foreignDay);
@@ -328,12 +380,19 @@ class ForeignDataTest {
             replicaSet.saveInputs(20);
             replicaSet.finishBackgroundWork();
         });
-        replicas.forEach(replica -> replica.getRecordDisk().restoreImage(recordImages.get(replicas.indexOf(replica))));
-        return image;
     }
 
     private void installOnLastReplica(SimulatedDisk.Image image) {
         lastReplica.getDisk().restoreImage(image);
+    }
+
+    /** A restored image gets new file IDs, which a block-level clone does not. */
+    private void keepDirectoryIdOfLastReplica() {
+        long[] values = ValueFile.read(lastReplica.getDisk(), ReplicaState.FILE_NAME, 8);
+        values[5] = DirectoryIds.readId(lastReplica.getDisk());
+        try (ValueFile epochFile = new ValueFile(lastReplica.getDisk(), ReplicaState.FILE_NAME)) {
+            epochFile.write(values);
+        }
     }
 
     private void assertIntactReplicasStop(String expectedDifference) {

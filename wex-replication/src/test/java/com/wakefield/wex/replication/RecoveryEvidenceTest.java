@@ -76,8 +76,7 @@ class RecoveryEvidenceTest {
     @Test
     void shouldOfferWhatARestoredSetHasSavedButNoUnsavedEntry() {
         JournalSummary unsavedTail = readJournal(oldPrimary);
-        backups.forEach(
-                backup -> backup.getDisk().restoreImage(oldPrimary.getDisk().createImage()));
+        backups.forEach(backup -> backup.restoreMachine(oldPrimary.getDisk().createImage()));
         replicaSet.getSimulation().getNetwork().heal();
         replicaSet.restartAll();
         replicaSet.saveInputs(10);
@@ -143,8 +142,7 @@ class RecoveryEvidenceTest {
     @ValueSource(ints = {1, 25})
     void shouldKeepOnlyWhatAJournalSharesWithTheForkThatARecoveryKept(int forkEpochCount) {
         JournalSummary voidJournal = readJournal(backups.get(0));
-        backups.forEach(
-                backup -> backup.getDisk().restoreImage(oldPrimary.getDisk().createImage()));
+        backups.forEach(backup -> backup.restoreMachine(oldPrimary.getDisk().createImage()));
         replicaSet.getSimulation().getNetwork().heal();
         IntStream.range(0, forkEpochCount).forEach(index -> replicaSet.restartAll());
         replicaSet.saveInputs(10);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -164,7 +165,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 344, message = "replicas that serve without the last inputs")
     void shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromABackup() {
         List<SimulatedDisk.Image> images = replicaSet.createImages();
         List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
@@ -175,6 +175,83 @@ class RecoveryTest {
         replicaSet.finishBackgroundWork();
 
         assertThat(replicas).as("replicas that serve without the last inputs").noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 344, message = "replicas that serve without the last inputs")
+    void shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromAnImageOfItsMachine() {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        holders.get(0).restoreMachine(images.get(replicas.indexOf(holders.get(0))));
+        holders.get(1).getDisk().wipe();
+        holders.get(1).getRecordDisk().wipe();
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).as("replicas that serve without the last inputs").noneMatch(TestReplica::isServing);
+    }
+
+    @Test
+    void shouldElectNoPrimaryAfterARestoreIfNoRecordHasTheInputThatTheThirdJournalLacks() {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        TestReplica restored = replicaSet.waitForPrimary();
+        TestReplica emptied = replicaSet.getBackups().get(1);
+        replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
+        backup.crash();
+        restored.getRecordDisk().setLatencyNs(Duration.ofSeconds(1).toNanos());
+        replicaSet.saveInputs(1);
+        replicas.forEach(TestReplica::crash);
+        restored.getRecordDisk().setLatencyNs(0);
+        restored.getDisk().restoreImage(images.get(replicas.indexOf(restored)));
+        emptied.getDisk().wipe();
+        emptied.getRecordDisk().wipe();
+
+        assertNoPrimaryAtTwoColdStarts();
+    }
+
+    @Test
+    void shouldElectNoPrimaryUntilAnOriginalIsBackIfAllThreeDirectoriesAreRestored() {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        List<SimulatedDisk.Image> originals = replicaSet.createImages();
+        replicas.forEach(replica -> replica.getRecordDisk().loseUnsyncedWrites(1));
+        replicas.forEach(replica -> replica.getDisk().restoreImage(images.get(replicas.indexOf(replica))));
+
+        assertNoPrimaryAtTwoColdStarts();
+
+        holders.forEach(holder -> holder.getDisk().restoreImage(originals.get(replicas.indexOf(holder))));
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldHaltIfOnlyOneRecordShowsThatTheSetHasLostInputs() {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        holders.get(0).restoreMachine(images.get(replicas.indexOf(holders.get(0))));
+        holders.get(1).getDisk().wipe();
+
+        replicas.forEach(TestReplica::start);
+
+        assertThat(replicaSet.waitForFailure(backup)).hasMessageContaining("lacks the saved entry");
+    }
+
+    @Test
+    void shouldKeepServingAndRetryIfTheExternalRecordCannotBeSynced() {
+        replicas.forEach(replica -> replica.getRecordDisk().setFailingSyncs(name -> true));
+        replicaSet.saveInputs(5);
+        replicaSet.assertConvergence();
+
+        replicas.forEach(replica -> replica.getRecordDisk().setFailingSyncs(name -> false));
+        replicaSet.finishBackgroundWork();
+        backup.getRecordDisk().loseUnsyncedWrites(1);
+
+        assertThat(ExternalSavedEnd.readEntries(
+                        backup.getRecordDisk(), new DataIdentity(replicaSet.getDay(), TestReplicaSet.SET_NAME)))
+                .extracting(entry -> entry.end().position())
+                .containsExactly(backup.getReplica().getEndPosition());
     }
 
     @Test

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All three disks return to an earlier state, and a consumer that has seen later entries connects to one backup. */
+/** All three machines return to an earlier state, and a consumer that has seen later entries connects to one backup. */
 class RollbackTest {
     @AutoClose
     private final TestReplicaSet replicaSet = new TestReplicaSet(TestReplicaSet.NO_SNAPSHOTS);
@@ -29,7 +29,7 @@ class RollbackTest {
         JournalEnd seenEnd = new JournalEnd(oldPrimary.getEpoch(), oldPrimary.getEndPosition());
         int epochChecksum = oldPrimary.getEpochChecksum(seenEnd.lastEpoch());
         replicas.forEach(TestReplica::crash);
-        replicas.forEach(replica -> replica.getDisk().restoreImage(images.get(replicas.indexOf(replica))));
+        replicas.forEach(replica -> replica.restoreMachine(images.get(replicas.indexOf(replica))));
         replicaSet.restartAll();
         replicaSet.saveInputs(5);
 

@@ -60,6 +60,14 @@ final class TestReplica implements ReplicaListener {
         return host.getDisk("records-" + generation);
     }
 
+    /** Restores the data directory, and leaves no later position outside it, as a restore of the whole machine does. */
+    void restoreMachine(SimulatedDisk.Image image) {
+        getDisk().restoreImage(image);
+        getRecordDisk().listFiles().stream()
+                .filter(name -> name.endsWith(SavedEndRecord.FILE_NAME))
+                .forEach(getRecordDisk()::delete);
+    }
+
     SimulatedDisk getDataRoot() {
         return host.getDisk("data-root");
     }

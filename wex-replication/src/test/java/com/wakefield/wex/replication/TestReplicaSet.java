@@ -144,11 +144,15 @@ final class TestReplicaSet implements AutoCloseable {
         List<SimulatedDisk.Image> originalImages = createImages();
         List<Long> originalInputIds = List.copyOf(savedInputIds);
         ClusterDay originalDay = day;
+        List<SimulatedDisk.Image> recordImages = replicas.stream()
+                .map(replica -> replica.getRecordDisk().createImage())
+                .toList();
         restoreImages(copiedImages);
         action.run();
         replicas.forEach(TestReplica::crash);
         SimulatedDisk.Image result = createImages().get(2);
         restoreImages(originalImages);
+        replicas.forEach(replica -> replica.getRecordDisk().restoreImage(recordImages.get(replicas.indexOf(replica))));
         setDay(originalDay);
         savedInputIds.addAll(originalInputIds);
         return result;
@@ -166,7 +170,7 @@ final class TestReplicaSet implements AutoCloseable {
     }
 
     private void restoreImages(List<SimulatedDisk.Image> images) {
-        replicas.forEach(replica -> replica.getDisk().restoreImage(images.get(replicas.indexOf(replica))));
+        replicas.forEach(replica -> replica.restoreMachine(images.get(replicas.indexOf(replica))));
     }
 
     /** Declares that every journal has lost the inputs saved so far. */

@@ -75,6 +75,11 @@ final class ClusterNode extends SupervisedProcess {
         return disk;
     }
 
+    /** Returns the disk of {@link StartConditions#recordDisk}. */
+    SimulatedDisk getRecordDisk() {
+        return getHost().getDisk("records-" + config.generation());
+    }
+
     /** Returns the parent of the directories of earlier days. */
     SimulatedDisk getDataRoot() {
         return getHost().getDisk("data-root");
@@ -259,7 +264,7 @@ final class ClusterNode extends SupervisedProcess {
                 new ReplicaNode(
                         loop,
                         getDisk(),
-                        new StartConditions(getHost().getDisk("records-" + config.generation()), recoveredAs),
+                        new StartConditions(getRecordDisk(), recoveredAs),
                         clusterConfig,
                         config,
                         cluster.getParameters().logSizes(),

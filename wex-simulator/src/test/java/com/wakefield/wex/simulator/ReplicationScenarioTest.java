@@ -143,9 +143,8 @@ class ReplicationScenarioTest extends ScriptedScenario {
 
     @Test
     void shouldPublishNothingFromTheUnsavedTailOfARestartedReplica() {
-        backups.forEach(ClusterNode::crash);
         int savedEntryCount = readChecksums(primary).size();
-        RequestDecoder order = enterOrder(trader, Side.BUY);
+        RequestDecoder order = enterUnsavedOrderAndCrashBackups();
         assertThat(readChecksums(primary)).hasSize(savedEntryCount + 1);
 
         primary.crash();
@@ -241,9 +240,8 @@ class ReplicationScenarioTest extends ScriptedScenario {
 
     @Test
     void shouldStopAPrimaryThatCannotReadAnEntryThatOnlyItHas() {
-        backups.forEach(ClusterNode::crash);
         long entryPosition = cluster.getMonitor(0).getSavedPosition();
-        RequestDecoder order = enterOrder(trader, Side.BUY);
+        RequestDecoder order = enterUnsavedOrderAndCrashBackups();
         primary.crash();
         primary.start();
         simulation.runFor(ROUND_TRIP);
@@ -379,6 +377,14 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertOrderIsOpen(order);
+    }
+
+    /** A primary steps down at its first heartbeat after both backups have crashed, so they only pause at first. */
+    private RequestDecoder enterUnsavedOrderAndCrashBackups() {
+        backups.forEach(backup -> backup.getProcess().pause());
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+        backups.forEach(ClusterNode::crash);
+        return order;
     }
 
     /** Gives only the primary's journal a tail of several replication batches, and returns where that starts. */

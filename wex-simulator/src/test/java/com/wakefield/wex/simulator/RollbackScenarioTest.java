@@ -46,6 +46,9 @@ class RollbackScenarioTest {
             List<SimulatedDisk.Image> images = replicas.stream()
                     .map(replica -> replica.getDisk().createImage())
                     .toList();
+            List<SimulatedDisk.Image> recordImages = replicas.stream()
+                    .map(replica -> replica.getRecordDisk().createImage())
+                    .toList();
             replicas.forEach(ClusterNode::crash);
             exchange.getMembers().forEach(Member::crash);
             cluster.getNodes(NodeKind.GATEWAY).get(1).getProcess().pause();
@@ -69,6 +72,7 @@ class RollbackScenarioTest {
                     replica.removeAllData();
                 }
                 replica.getDisk().restoreImage(images.get(replicas.indexOf(replica)));
+                replica.getRecordDisk().restoreImage(recordImages.get(replicas.indexOf(replica)));
                 replica.start();
             }
             simulation.runFor(Duration.ofSeconds(2));

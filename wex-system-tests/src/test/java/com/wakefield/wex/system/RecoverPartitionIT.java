@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.replication.log.SegmentHeader;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -48,6 +49,7 @@ class RecoverPartitionIT extends SystemTestBase {
     private final List<Long> exchangeOrderIds = new ArrayList<>();
     private final List<Long> matchIds = new ArrayList<>();
     private long lastOrderId;
+    private int backupReportCount;
 
     @AfterEach
     void closeLoop() {
@@ -105,12 +107,56 @@ class RecoverPartitionIT extends SystemTestBase {
     }
 
     @Test
+    void shouldResumeRestoredDataDirectoriesOnlyThroughARecoveryThatShowsTheLoss() throws IOException {
+        createCluster("--publishers 1 --sessions 4");
+        enterFirstOrder("order enter --dir D --session 1 buy 100 ACME 9.00");
+        long backupPosition = Collections.max(readJournalEnds());
+        runWex("order enter --dir D --session 2 sell 100 ACME 9.00");
+        killNodes(findNodes(hasField("kind", "replica").negate()));
+        restoreDataDirectories(backupPosition);
+        List<WexProcess> replicas = Stream.of("replica-0-0", "replica-0-1", "replica-0-2")
+                .map(name -> startWex("node --dir D --name " + name))
+                .toList();
+        replicas.get(0).waitWhileRunning(() -> replicas.get(0).readErrors().contains("cannot elect a primary"));
+
+        assertThat(runWex(RECOVER)).containsPattern("positions " + backupPosition + " to .* recorded as saved");
+        runWex(RECOVER + " --confirm 1:replica-0-0:" + backupPosition);
+
+        assertThat(runWex("order reports --dir D --session 1"))
+                .contains("notice")
+                .doesNotContain("filled");
+    }
+
+    @Test
     void shouldKeepOnRequestWhatARestoredPartitionSavedBeforeALatePublisherHaltedIt() throws IOException {
+        String report = keepOrderAfterRestore("order enter --dir D --session 2 buy 7 ACME 8.00");
+
+        assertThat(report)
+                .containsPattern("positions \\d+ to .* whose loss has halted the set")
+                .containsPattern("positions \\d+ to .* seen by publisher-0-0");
+        assertThat(runWex("journal dump --dir D --name replica-0-2")).contains("enter session=2");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 364, message = "the notice to a session that has lost reports")
+    void shouldNameALostReportWhoseNumberAKeptReportHasUsedAgain() throws IOException {
+        keepOrderAfterRestore("order enter --dir D --session 1 buy 7 ACME 8.00");
+
+        assertThat(runWex("order reports --dir D --session 1"))
+                .as("the notice to a session that has lost reports")
+                .containsPattern("last_surviving_report=" + backupReportCount + "\\b");
+    }
+
+    /**
+     * Restores all machines, runs {@code orderCommand}, and keeps that order in a recovery, whose report it returns.
+     */
+    private String keepOrderAfterRestore(String orderCommand) throws IOException {
         // The listing of more symbols would cause a checkpoint before the backup.
         Files.writeString(workingDirectory.resolve("symbols.csv"), "symbol,reference_price\nACME,10.00\n");
         createCluster("--symbols symbols.csv --publishers 1 --sessions 4 --set snapshot_interval_bytes=12000");
         TradingSession member = logIn();
         buy(member, "9.00");
+        backupReportCount = reportSequences.size();
         long backupPosition = Collections.max(readJournalEnds());
         while (!Files.exists(workingDirectory.resolve("D/data/publisher-0-0/checkpoint"))) {
             buy(member, "9.00");
@@ -127,7 +173,7 @@ class RecoverPartitionIT extends SystemTestBase {
         Stream.of("replica-0-0", "replica-0-1", "replica-0-2", "gateway-0")
                 .forEach(name -> startWex("node --dir D --name " + name));
         waitForNodes(4, hasField("ready", true));
-        enterFirstOrder("order enter --dir D --session 2 buy 7 ACME 8.00");
+        assertThat(runWex(orderCommand)).startsWith("accepted ");
 
         startWex("node --dir D --name publisher-0-0");
         waitForNodes(3, hasField("kind", "replica").and(hasField("role", "down")));
@@ -136,8 +182,7 @@ class RecoverPartitionIT extends SystemTestBase {
                 .matcher(report);
         assertThat(offer.find()).as(report).isTrue();
         runWex(RECOVER + " --confirm " + offer.group(2) + offer.group(1));
-
-        assertThat(runWex("journal dump --dir D --name replica-0-2")).contains("enter session=2");
+        return report;
     }
 
     private void assertPartitionIsInService(String confirmation) {
@@ -217,6 +262,14 @@ class RecoverPartitionIT extends SystemTestBase {
 
     /** Has the effect of a power cut to all three replicas before they have synced past {@code position}. */
     private void truncateAllJournals(long position) throws IOException {
+        restoreDataDirectories(position);
+        for (int index = 0; index < 3; index++) {
+            Files.deleteIfExists(workingDirectory.resolve("D/started/partition-0." + index + ".saved-end"));
+        }
+    }
+
+    /** Has the effect of a restore of the three data directories from a backup that ends at {@code position}. */
+    private void restoreDataDirectories(long position) throws IOException {
         killNodes(findNodes(hasField("kind", "replica")));
         for (int index = 0; index < 3; index++) {
             Path segment = workingDirectory.resolve("D/data/replica-0-" + index + "/journal-0000000000000000.log");

@@ -161,6 +161,9 @@ class RepeatedRecoveryIT extends SystemTestBase {
         for (int index = 0; index < 2; index++) {
             IoUtil.delete(workingDirectory.resolve("D/data/replica-0-" + index).toFile(), false);
         }
+        for (int index = 0; index < 3; index++) {
+            Files.deleteIfExists(workingDirectory.resolve("D/started/partition-0." + index + ".saved-end"));
+        }
         try (ValueFile file = new ValueFile(new FileSystemDisk(savedEnd.getParent()), "saved-end")) {
             file.write(LogRecord.HEADER_LENGTH);
         }

@@ -30,7 +30,8 @@ public final class BackgroundFailures {
         ARCHIVE,
         READ,
         CHECKPOINT,
-        REPAIR;
+        REPAIR,
+        RECORD;
 
         @Override
         public String toString() {

@@ -109,6 +109,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         return new RecoveryReport(
                 directories.readJournals(),
                 client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)),
+                directories.readRecordedEntries(openLocalDirectory()),
                 directories.readLastRecovery(openLocalDirectory()));
     }
 

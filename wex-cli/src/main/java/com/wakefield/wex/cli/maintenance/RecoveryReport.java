@@ -11,23 +11,31 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.RecoveryEvidence;
+import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.log.JournalEnd;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What is known of a halted partition on this host.
  *
  * @param journals of the replicas whose data is on this host; at least one
  * @param seenEntries what the gateways and publishers have seen as saved
+ * @param recordedEntries what the replicas of this host have recorded as saved outside their data directories
  * @param recordedRecovery from the start records of this host
  */
 record RecoveryReport(
-        Map<NodeConfig, JournalSummary> journals, NodeReplies<SeenEntry> seenEntries, LastRecovery recordedRecovery) {
+        Map<NodeConfig, JournalSummary> journals,
+        NodeReplies<SeenEntry> seenEntries,
+        List<SavedEntry> recordedEntries,
+        LastRecovery recordedRecovery) {
 
     /** {@code usedRecoveryNumber} is the highest that this host has a record of, apart from its journals. */
     RecoveryPlan proposePlan(int usedRecoveryNumber) {
@@ -50,7 +58,8 @@ record RecoveryReport(
             long savedPosition = getEvidence().findSavedPosition(journal);
             if (replica.name().equals(plan.sourceName())
                     && savedPosition != plan.position()
-                    && findMaxPosition(journal) != plan.position()) {
+                    && findMaxPosition(journal) != plan.position()
+                    && !listEarlierForks(journal).containsKey(plan.position())) {
                 throw new IllegalStateException("--confirm " + plan + " does not match the journal of " + replica.name()
                         + ", which is intact and saved to position " + savedPosition
                         + "; run the command without --confirm");
@@ -83,6 +92,13 @@ record RecoveryReport(
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
         JournalSummary source = findSource().getValue();
         printLosses(output, findSource().getKey().name(), source);
+        if (source.findLostEntry().isPresent() && journals.size() < ReplicaOptions.REPLICA_COUNT) {
+            output.println("Ignore the proposal of a host whose replica has not halted: it may not show this loss.");
+        }
+        listEarlierForks(source)
+                .forEach((position, time) -> output.println(
+                        "If the data was lost or restored before the cold start at " + time + ", confirm position "
+                                + position + " instead. Otherwise the notices would name lost reports as surviving."));
         if (findMaxPosition(source) == getEvidence().findSavedPosition(source)) {
             return;
         }
@@ -116,14 +132,28 @@ record RecoveryReport(
                 journals.entrySet(), Map.Entry.comparingByValue(comparing(getEvidence()::findSavedPosition)));
     }
 
+    /** Returns the position and time of each earlier cold start at which the entries may have been lost instead. */
+    private Map<Long, Instant> listEarlierForks(JournalSummary journal) {
+        long savedPosition = getEvidence().findSavedPosition(journal);
+        Map<Long, Instant> timesByPosition = new TreeMap<>();
+        getEvidence().listPossibleForks(journal).stream()
+                .filter(start -> start.savedPosition() > 0 && start.savedPosition() < savedPosition)
+                .forEach(start -> timesByPosition.put(start.savedPosition(), Instant.EPOCH.plusNanos(start.timeNs())));
+        return timesByPosition;
+    }
+
     private RecoveryEvidence getEvidence() {
         return new RecoveryEvidence(
                 List.copyOf(journals.values()),
-                seenEntries.replies().values().stream()
-                        .map(seen ->
-                                new SavedEntry(new JournalEnd(seen.epoch(), seen.position()), seen.epochChecksum()))
+                Stream.concat(
+                                seenEntries.replies().values().stream().map(RecoveryReport::convertEntry),
+                                recordedEntries.stream())
                         .toList(),
                 recordedRecovery);
+    }
+
+    private static SavedEntry convertEntry(SeenEntry seen) {
+        return new SavedEntry(new JournalEnd(seen.epoch(), seen.position()), seen.epochChecksum());
     }
 
     private void printLosses(PrintWriter output, String sourceName, JournalSummary source) {
@@ -131,17 +161,27 @@ record RecoveryReport(
         output.println("Missing from " + sourceName + ":");
         journals.forEach((replica, journal) ->
                 printLoss(output, keptPosition, journal.reachedPosition(), "once held by " + replica.name()));
+        Map<String, SavedEntry> entriesByEvidence = new LinkedHashMap<>();
         seenEntries
                 .replies()
-                .forEach((node, seen) -> printLoss(
-                        output,
-                        Math.min(
-                                keptPosition,
-                                source.intactEntries()
-                                        .getEndOfEpoch(seen.epoch())
-                                        .position()),
-                        seen.position(),
-                        "seen by " + node.name()));
+                .forEach((node, seen) -> entriesByEvidence.put("seen by " + node.name(), convertEntry(seen)));
+        journals.values().stream()
+                .flatMap(journal -> journal.findLostEntry().stream())
+                .max(comparing(SavedEntry::end))
+                .ifPresent(entry -> entriesByEvidence.put("whose loss has halted the set", entry));
+        recordedEntries.stream()
+                .filter(entry -> entry.getRecoveryNumber() >= Recoveries.getRecoveryNumber(source.getLastEpoch()))
+                .max(comparing(SavedEntry::end))
+                .ifPresent(entry -> entriesByEvidence.put("recorded as saved on this host", entry));
+        entriesByEvidence.forEach((evidence, entry) -> printLoss(
+                output,
+                Math.min(
+                        keptPosition,
+                        source.intactEntries()
+                                .getEndOfEpoch(entry.end().lastEpoch())
+                                .position()),
+                entry.end().position(),
+                evidence));
         output.println("  anything later that members got through a gateway that has stopped since");
     }
 

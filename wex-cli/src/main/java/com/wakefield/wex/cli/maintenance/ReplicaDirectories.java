@@ -6,8 +6,10 @@ import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.replication.ExternalSavedEnd;
 import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
+import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
@@ -64,10 +66,16 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
 
     /** Returns the last recovery after which a replica of this host has served. */
     LastRecovery readLastRecovery(ClusterDirectory cluster) {
-        return new FileSystemDisk(cluster.path())
-                .findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME)
+        return findRecordDisk(cluster)
                 .map(records -> StartRecord.readLastRecovery(records, identity))
                 .orElse(LastRecovery.NONE);
+    }
+
+    /** Returns the last entries that the replicas of this host have recorded as saved outside their directories. */
+    List<SavedEntry> readRecordedEntries(ClusterDirectory cluster) {
+        return findRecordDisk(cluster)
+                .map(records -> ExternalSavedEnd.readEntries(records, identity))
+                .orElse(List.of());
     }
 
     /** Returns whether one of the replicas is the source of a recovery from which its set has yet to resume. */
@@ -131,6 +139,10 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
 
     Path getKeptDirectory(NodeConfig replica, int recoveryNumber) {
         return dataRoot.resolve(replica.name() + ".before-recovery-" + recoveryNumber);
+    }
+
+    private static Optional<Disk> findRecordDisk(ClusterDirectory cluster) {
+        return new FileSystemDisk(cluster.path()).findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME);
     }
 
     /** A journal of another day, partition or cluster must never become the source. */

@@ -1,0 +1,116 @@
+package com.wakefield.wex.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All three machines are restored, and the set runs until a consumer that has seen a lost entry halts it. */
+class ForkPositionTest {
+    @AutoClose
+    private final TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.NO_SNAPSHOTS);
+
+    private final List<TestReplica> replicas = replicaSet.getReplicas();
+    private long backupPosition;
+    private SavedEntry seenEntry;
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "0, 3", "1, 0", "1, 1", "3, 1", "1, 3"})
+    void shouldProposeTheEndOfTheBackupWhateverTheNumberOfHandovers(int lostHandoverCount, int laterHandoverCount) {
+        RecoveryEvidence evidence = runUntilHalt(lostHandoverCount, () -> handOver(laterHandoverCount));
+
+        assertThat(evidence.journals()).allSatisfy(journal -> {
+            assertThat(evidence.findSavedPosition(journal)).isEqualTo(backupPosition);
+            assertThat(evidence.findSavedPositionAfterFork(journal)).isGreaterThan(backupPosition);
+        });
+    }
+
+    @Test
+    void shouldProposeTheEndOfTheBackupIfASecondColdStartFollowsTheNumberOfTheLostEpoch() {
+        RecoveryEvidence evidence = runUntilHalt(0, replicaSet::restartAll);
+
+        assertThat(evidence.findSavedPosition(evidence.journals().get(0))).isEqualTo(backupPosition);
+    }
+
+    @Test
+    void shouldProposeTheEndOfTheBackupFromAConsumersEntryOnAHostThatHasMissedTheHalt() {
+        runUntilHalt(1, () -> handOver(1));
+        replicas.get(0).getDisk().delete(HaltMarker.FILE_NAME);
+        JournalSummary journal = JournalSummary.read(replicas.get(0).getDisk(), TestReplicaSet.LOG_SIZES);
+
+        RecoveryEvidence evidence = new RecoveryEvidence(List.of(journal), List.of(seenEntry), LastRecovery.NONE);
+
+        assertThat(evidence.findSavedPosition(journal)).isEqualTo(backupPosition);
+    }
+
+    @Test
+    void shouldOfferTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch() {
+        RecoveryEvidence evidence = runUntilHalt(2, replicaSet::restartAll);
+
+        assertThat(evidence.listPossibleForks(evidence.journals().get(0)))
+                .extracting(ColdStart::savedPosition)
+                .contains(backupPosition);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 362, message = "the proposal after two cold starts")
+    void shouldProposeTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch() {
+        RecoveryEvidence evidence = runUntilHalt(2, replicaSet::restartAll);
+
+        assertThat(evidence.findSavedPosition(evidence.journals().get(0)))
+                .as("the proposal after two cold starts")
+                .isEqualTo(backupPosition);
+    }
+
+    private RecoveryEvidence runUntilHalt(int lostHandoverCount, Runnable actionAfterRestore) {
+        saveAndRecordInputs();
+        replicaSet.restartAll();
+        saveAndRecordInputs();
+        backupPosition = replicaSet.waitForPrimary().getReplica().getEndPosition();
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        replicaSet.restartAll();
+        handOver(lostHandoverCount);
+        replicaSet.saveInputs(20);
+        Replica<?> oldPrimary = replicaSet.waitForPrimary().getReplica();
+        seenEntry = new SavedEntry(
+                new JournalEnd(oldPrimary.getEpoch(), oldPrimary.getEndPosition()),
+                oldPrimary.getEpochChecksum(oldPrimary.getEpoch()));
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(replica -> replica.restoreMachine(images.get(replicas.indexOf(replica))));
+        replicaSet.restartAll();
+        saveAndRecordInputs();
+        actionAfterRestore.run();
+        saveAndRecordInputs();
+
+        TestReplica primary = replicaSet.waitForPrimary();
+        primary.getProcess()
+                .execute(() -> primary.getReplica().verifySeenEntry(seenEntry.end(), seenEntry.epochChecksum()));
+        replicas.forEach(replicaSet::waitForFailure);
+        return new RecoveryEvidence(
+                replicas.stream()
+                        .map(replica -> JournalSummary.read(replica.getDisk(), TestReplicaSet.LOG_SIZES))
+                        .toList(),
+                List.of(),
+                LastRecovery.NONE);
+    }
+
+    private void handOver(int handoverCount) {
+        for (int count = 0; count < handoverCount; count++) {
+            TestReplica primary = replicaSet.waitForPrimary();
+            primary.getProcess().execute(() -> primary.getReplica().startHandover());
+            replicaSet.waitUntil(() -> !primary.isPrimary());
+            saveAndRecordInputs();
+        }
+    }
+
+    private void saveAndRecordInputs() {
+        replicaSet.saveInputs(3);
+        replicaSet.finishBackgroundWork();
+    }
+}
