@@ -15,4 +15,4 @@ other copy can be on a disk that is now empty or old.
 **Test.** `DamagedFileTest.shouldElectNoPrimaryWhileAReadErrorHidesTheLastCopyOfASavedEntry`.
 
 **Cost.** A cold start waits until the read succeeds, or an operator empties that replica's disk. The second release stopped such a replica,
-so its cold start waited too. That is [bug 342](342-cold-start-waits-for-archive.md).
+so its cold start waited too. [Bug 342](342-cold-start-waits-for-archive.md) narrows that.

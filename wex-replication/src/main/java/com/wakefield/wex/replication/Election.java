@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.ReadError;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -292,15 +293,13 @@ final class Election {
         long savedPosition = statuses.stream()
                 .mapToLong(Peer.Status::recordedSavedPosition)
                 .reduce(storage.getRecordedSavedPosition(), Math::max);
-        boolean hasReadError = reachedEnd.equals(Storage.UNKNOWN_END)
-                || statuses.stream().anyMatch(status -> status.syncedEnd().equals(Storage.UNKNOWN_END));
-        if (hasReadError) {
-            // The other copy of a hidden entry may have been on a disk that is now empty or old.
-            if (!reportedLostEntries) {
-                reportedLostEntries = true;
-                LOG.error(
-                        "cannot elect a primary while a read error hides a part of a journal; repair the disk or archive of the replica that has logged 'the journal is unreadable'");
-            }
+        // One such peer counts as damaged, and decides by its vote. Its status cannot show that this data is foreign.
+        int maxUnreadablePeerCount = ownEnd.position() == 0 || state.hasCopiedData() ? 0 : 1;
+        long unreadablePeerCount = statuses.stream()
+                .filter(status -> status.syncedEnd().equals(Storage.UNKNOWN_END))
+                .count();
+        if (reachedEnd.equals(Storage.UNKNOWN_END) || unreadablePeerCount > maxUnreadablePeerCount) {
+            reportReadError();
             return false;
         }
         if (ownEnd.position() == 0 && savedPosition > 0) {
@@ -328,6 +327,25 @@ final class Election {
                     savedPosition);
         }
         return !mayHaveLostEntries && hasEveryRecovery() && isOwnHistory();
+    }
+
+    private void reportReadError() {
+        if (!reportedLostEntries) {
+            reportedLostEntries = true;
+            LOG.error(
+                    "cannot elect a primary while a read error hides a part of a journal; repair the disk or archive of the replica that has logged 'the journal is unreadable'");
+        }
+    }
+
+    /** The other copy of a hidden entry may have been on a disk that is now empty or old. */
+    private boolean mayHideEntriesAfter(JournalEnd candidateEnd) {
+        return storage.getReachedEnd(state.isRecovering()).equals(Storage.UNKNOWN_END)
+                && (storage.getSyncer().getSyncedEnd().isAfter(candidateEnd)
+                        || storage.getJournal()
+                                .findReadError()
+                                .flatMap(ReadError::hiddenEnd)
+                                .orElse(Storage.UNKNOWN_END)
+                                .isAfter(candidateEnd));
     }
 
     /** A peer that has lost its start record too cannot tell that it had a journal. */
@@ -457,7 +475,12 @@ final class Election {
     }
 
     private boolean canVoteFor(VoteRequestDecoder request) {
-        return (Booleans.decode(request.cold()) || !state.isRecovering()) && compareJournals(request) >= 0;
+        boolean isCold = Booleans.decode(request.cold());
+        if (isCold && mayHideEntriesAfter(new JournalEnd(request.lastEpoch(), request.endPosition()))) {
+            reportReadError();
+            return false;
+        }
+        return (isCold || !state.isRecovering()) && compareJournals(request) >= 0;
     }
 
     /**

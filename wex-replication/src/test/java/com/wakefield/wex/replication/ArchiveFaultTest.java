@@ -105,10 +105,51 @@ class ArchiveFaultTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 342, message = "a primary of two intact replicas")
     void shouldElectAPrimaryAtAColdStartWhileOneArchiveIsUnreadable() {
         replicas.forEach(TestReplica::crash);
         getArchive(backup).setFailingReads(name -> true);
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).as("a primary of two intact replicas").anyMatch(TestReplica::isPrimary);
+        replicaSet.assertConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void shouldElectNoPrimaryWhileAnUnreadableJournalEndsAfterTheOthers(int inputCount) {
+        TestReplica primary = replicaSet.waitForPrimary();
+        SimulatedDisk.Image oldDisk = primary.getDisk().createImage();
+        SimulatedDisk.Image oldRecords = primary.getRecordDisk().createImage();
+        SimulatedDisk.Image oldArchive = getArchive(primary).createImage();
+        replicaSet.getBackups().get(1).crash();
+        replicaSet.saveInputs(inputCount);
+        replicas.forEach(TestReplica::losePower);
+        primary.getDisk().restoreImage(oldDisk);
+        primary.getRecordDisk().restoreImage(oldRecords);
+        getArchive(primary).restoreImage(oldArchive);
+        getArchive(backup).setFailingReads(name -> true);
+
+        replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).noneMatch(TestReplica::isPrimary);
+        getArchive(backup).setFailingReads(name -> false);
+        replicaSet.waitForFailure(backup);
+        backup.start();
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 342, message = "a primary of two intact replicas")
+    void shouldElectAPrimaryWhileAnUnreadableJournalEndsWithAnUnsavedEntry() {
+        TestReplica primary = replicaSet.waitForPrimary();
+        replicaSet.getBackups().forEach(TestReplica::crash);
+        replicaSet.appendInput(primary.getReplica());
+        replicaSet.getSimulation().runFor(Duration.ofMillis(50));
+        primary.crash();
+        getArchive(primary).setFailingReads(name -> true);
 
         replicas.forEach(TestReplica::start);
         replicaSet.finishBackgroundWork();

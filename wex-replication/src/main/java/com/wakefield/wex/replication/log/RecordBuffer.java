@@ -5,6 +5,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.wakefield.wex.protocol.LogRecord;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.agrona.BufferUtil;
 import org.agrona.MutableDirectBuffer;
@@ -75,6 +77,19 @@ public final class RecordBuffer {
             }
         }
         return false;
+    }
+
+    /**
+     * Returns the position of the first intact record that starts less than a record's maximum length after
+     * {@code position}. This overwrites the buffer.
+     */
+    OptionalLong findRecordStart(SegmentFiles files, long position) {
+        files.read(byteBuffer.limit(2 * LogRecord.MAX_LENGTH).position(0), position);
+        int readLength = byteBuffer.position();
+        return IntStream.range(0, LogRecord.MAX_LENGTH)
+                .filter(offset -> isValid(offset, readLength - offset, position + offset))
+                .mapToLong(offset -> position + offset)
+                .findFirst();
     }
 
     /** Writes {@code length} bytes at {@code offset} to the position that their first record names. */
