@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A review of the fix of bug 13.
+**Found by.** A review of the fix of bug 13. An independent tester of FIX showed it on real processes, as bug 369.
 
 **Symptom.** After a loss of the FIX journals, a mass cancel of one side of one symbol arrived before that symbol's replay had ended, and covered no order. Its report waited for a partition
 that was down, and so did the reports of later mass cancels with a Side.
