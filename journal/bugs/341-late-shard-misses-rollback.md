@@ -20,4 +20,4 @@ Otherwise an unmounted archive would block the live reports of an idle session w
 **Cost.** 8 bytes in `ResumeStream` and for each stream in a FIX snapshot. Each resumed stream replays one report, so its first live report can wait for one more round trip.
 
 A client that sends no timestamp is compared by number only: a released library, or a new process until the first report after its stored `StreamPosition`.
-The halt does not undo the reuse. If the operator keeps what the restored partition has traded, no notice names those reports ([bug 352](352-recovery-voids-fills-after-a-restore.md)).
+The recovery that follows voids the reused numbers ([bug 374](374-recovery-after-a-shards-halt.md)), unless the operator keeps them ([bug 364](364-notices-omit-lost-reports.md)).

@@ -136,5 +136,6 @@
     <field name="reportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
     <field name="isNumberReused" id="3" type="BooleanType" description="A replica has a different report with that number."/>
+    <field name="timestampNs" id="4" type="int64" description="Of the shard's report; 0 if it is unknown."/>
   </sbe:message>
 </sbe:messageSchema>

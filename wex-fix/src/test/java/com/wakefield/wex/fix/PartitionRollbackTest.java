@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.client.TradingSession;
@@ -10,6 +11,9 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.LastRecovery;
+import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
@@ -49,7 +53,9 @@ class PartitionRollbackTest {
             List<NodeConfig> replicas = exchange.getConfig().getNodes(NodeKind.REPLICA);
             List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
             member.enterOrder("11=A");
-            exchange.runForMs(100);
+            exchange.runForMs(1_000);
+            NodeConfig firstReplica = exchange.getConfig().getReplicas(0).get(0);
+            long backupPosition = readJournal(exchange, firstReplica).getIntactPosition();
             List<SimulatedDisk.Image> images = replicas.stream()
                     .map(replica -> exchange.getDisk(replica).createImage())
                     .toList();
@@ -72,6 +78,14 @@ class PartitionRollbackTest {
             exchange.getConfig().getFixGateways(0).forEach(exchange::startNode);
 
             assertThatThrownBy(() -> exchange.runForMs(10_000)).hasStackTraceContaining("lacks report 2 of session");
+            List<JournalSummary> journals = exchange.getConfig().getReplicas(0).stream()
+                    .map(replica -> readJournal(exchange, replica))
+                    .toList();
+            RecoveryEvidence evidence = new RecoveryEvidence(journals, List.of(), LastRecovery.NONE);
+            assertThat(journals)
+                    .extracting(evidence::findSavedPosition)
+                    .as("the proposed positions")
+                    .containsOnly(backupPosition);
         }
     }
 
@@ -101,5 +115,9 @@ class PartitionRollbackTest {
 
             member.enterOrder("11=Z|55=ZETA");
         }
+    }
+
+    private static JournalSummary readJournal(TestExchange exchange, NodeConfig replica) {
+        return JournalSummary.read(exchange.getDisk(replica), TestExchange.LOG_SIZES);
     }
 }

@@ -238,6 +238,7 @@ final class MemberLogin {
                     .sendSeenReport(
                             session,
                             member.getResumePositions().getLastSequence(session, partition, 0),
+                            member.getResumePositions().getLastTimestampNs(session, partition),
                             isNumberReused);
         }
         member.reject(LoginRejectReason.INVALID_RESUME_POSITION, loginNumber);

@@ -133,12 +133,13 @@ final class PartitionClient implements ReplicaLink.Listener {
     /**
      * Tells the primary of a report that a FIX shard has and the partition lacks. The shard's next login repeats it.
      */
-    void sendSeenReport(int session, long reportSequence, boolean isNumberReused) {
+    void sendSeenReport(int session, long reportSequence, long timestampNs, boolean isNumberReused) {
         if (primary != null) {
             primary.getConnection()
                     .append(new SeenReportEncoder())
                     .session(session)
                     .reportSequence(reportSequence)
+                    .timestampNs(timestampNs)
                     .isNumberReused(Booleans.encode(isNumberReused));
         }
     }

@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.SeenReportDecoder;
+import com.wakefield.wex.replication.LostReport;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.EventLoop;
@@ -71,7 +72,8 @@ final class InputReceiver {
     void onSeenReport(SeenReportDecoder report) {
         if (replica.canAppend(epoch) && report.session() >= 1 && report.session() <= MarketRules.MAX_SESSION) {
             sequencer.verifySeenReport(
-                    report.session(), report.reportSequence(), Booleans.decode(report.isNumberReused()));
+                    new LostReport(report.session(), report.reportSequence(), report.timestampNs()),
+                    Booleans.decode(report.isNumberReused()));
         }
     }
 

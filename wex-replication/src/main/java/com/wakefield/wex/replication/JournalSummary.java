@@ -93,6 +93,11 @@ public record JournalSummary(
         return haltCause.flatMap(SavedEntry::findInText);
     }
 
+    /** Returns the report for whose loss the replica has halted, if its timestamp is known. */
+    public Optional<LostReport> findLostReport() {
+        return haltCause.flatMap(LostReport::findInText);
+    }
+
     public long getLastEpoch() {
         return intactEntries.getEnd().lastEpoch();
     }

@@ -5,6 +5,7 @@ import com.wakefield.wex.replication.log.JournalIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -70,6 +71,7 @@ public record RecoveryEvidence(
             forkPosition = Math.min(
                     forkPosition, index.getEndOfEpoch(forks.get(0).epoch() - 1).position());
         }
+        forkPosition = Math.min(forkPosition, findForkAfterLostReport(journal).orElse(intactPosition));
         long limitPosition = includesFork ? intactPosition : forkPosition;
         long validPosition = findValidPosition(journal);
         return positions.stream()
@@ -127,12 +129,29 @@ public record RecoveryEvidence(
     /** Returns whether another primary is known to have followed, or replaced, the last one of {@code journal}. */
     public boolean showsLaterEpoch(JournalSummary journal) {
         return getHighestEpoch() > journal.getLastEpoch()
+                || findForkAfterLostReport(journal).isPresent()
                 || listSavedEntries()
                         .anyMatch(entry -> entry.getRecoveryNumber()
                                         == Recoveries.getRecoveryNumber(journal.getLastEpoch())
                                 && (!entry.hasEpochIn(journal.intactEntries())
                                         || (entry.end().lastEpoch() < journal.getLastEpoch()
                                                 && !journal.intactEntries().contains(entry.end()))));
+    }
+
+    /** Returns the end of the entries before the first cold start that has followed a lost report. */
+    private OptionalLong findForkAfterLostReport(JournalSummary journal) {
+        long lostReportNs = journals.stream()
+                .flatMap(halted -> halted.findLostReport().stream())
+                .filter(report -> Recoveries.getRecoveryNumber(report.reportSequence())
+                        >= Recoveries.getRecoveryNumber(journal.getLastEpoch()))
+                .mapToLong(LostReport::timestampNs)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return journal.coldStarts().stream()
+                .filter(start -> start.timeNs() > lostReportNs)
+                .mapToLong(start ->
+                        journal.intactEntries().getEndOfEpoch(start.epoch() - 1).position())
+                .min();
     }
 
     private Stream<SavedEntry> listSavedEntries() {

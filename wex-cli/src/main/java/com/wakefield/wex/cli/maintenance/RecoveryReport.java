@@ -92,7 +92,8 @@ record RecoveryReport(
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
         JournalSummary source = findSource().getValue();
         printLosses(output, findSource().getKey().name(), source);
-        if (source.findLostEntry().isPresent() && journals.size() < ReplicaOptions.REPLICA_COUNT) {
+        if ((source.findLostEntry().isPresent() || source.findLostReport().isPresent())
+                && journals.size() < ReplicaOptions.REPLICA_COUNT) {
             output.println("Ignore the proposal of a host whose replica has not halted: it may not show this loss.");
         }
         listEarlierForks(source)
