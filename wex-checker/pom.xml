@@ -21,5 +21,11 @@
       <artifactId>wex-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.FixDelivery;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -95,6 +96,17 @@ class SequencingDelayTest {
         assertThat(result.violations())
                 .flatExtracting(Violations::examples)
                 .containsExactly("request 5 of session 1 was ACCEPTED at least 256000 us after it was sent");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 22, message = "the undecided promises")
+    void shouldGiveNoVerdictOnOneOrderThatWasLate() {
+        run.getWriter().recordRetransmissionDelay(MILLISECONDS.toNanos(250), run.getNowNs());
+        processAfterMs(run.sendOrder(BUYER, 2, 100), 200);
+
+        assertThat(run.checkWithJournals().violations())
+                .as("the undecided promises")
+                .anyMatch(Violations::undecided);
     }
 
     @Test

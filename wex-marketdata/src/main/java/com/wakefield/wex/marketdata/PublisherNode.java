@@ -86,9 +86,9 @@ public final class PublisherNode implements ManagedNode {
                 new JournalListener());
     }
 
-    /** Also serves {@code session}. Its logins wait until another thread has completed it. */
-    public void serveUnfinishedSession(UnfinishedSession session) {
-        itchFeed.serveUnfinishedSession(session);
+    /** Also serves {@code session}. Its logins run {@code onLogin}, and wait until another thread has completed it. */
+    public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
+        itchFeed.serveUnfinishedSession(session, onLogin);
     }
 
     @Override

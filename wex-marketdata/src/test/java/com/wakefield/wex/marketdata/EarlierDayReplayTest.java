@@ -37,7 +37,7 @@ class EarlierDayReplayTest {
     void shouldContinueFromTheCheckpointWhileALoginWaits() {
         feed.tradeFor(5_000);
         List<String> expectedMessages = endDay(feed);
-        startNextDayPublisher().serveUnfinishedSession(session);
+        startNextDayPublisher().serveUnfinishedSession(session, () -> {});
         SoupReader reader = logIn("270108P000");
         feed.runFor(500);
         assertThat(reader.packets).noneMatch(packet -> packet.matches("(?s)[AJ].*"));
@@ -54,7 +54,7 @@ class EarlierDayReplayTest {
             recovered.partition.appendControlInput(ControlInputs.encodeRecovery(1));
             recovered.tradeFor(4_000);
             List<String> expectedMessages = endDay(recovered);
-            startNextDayPublisher().serveUnfinishedSession(session);
+            startNextDayPublisher().serveUnfinishedSession(session, () -> {});
 
             assertThat(tryCompleteSession(recovered)).isTrue();
 

@@ -9,20 +9,26 @@ import com.wakefield.wex.marketdata.itch.UnfinishedSession;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Completes a publisher's ITCH session of the last day on which it ran, if it missed the end of that day. */
+/**
+ * Completes a publisher's ITCH session of the last day on which it ran, if it missed the end of that day. If it lacks
+ * the previous day's directory, it rebuilds that session once a reader requests it.
+ */
 final class EarlierSessionJob {
     private static final Logger LOG = LoggerFactory.getLogger(EarlierSessionJob.class);
 
     private final EventLoop loop;
     private final Supplier<ConfigVersion> versionSupplier;
+    private final Set<UnfinishedSession> startedSessions = new HashSet<>();
     private volatile boolean isCanceled;
 
     EarlierSessionJob(EventLoop loop, Supplier<ConfigVersion> versionSupplier) {
@@ -43,10 +49,37 @@ final class EarlierSessionJob {
                 .filter(entry -> entry.getKey().precedes(currentDay))
                 .max(comparingInt(entry -> entry.getKey().dayCounter()))
                 .filter(entry -> entry.getKey().tradingDay() != currentDay.tradingDay())
-                .flatMap(entry -> UnfinishedSession.find(
-                        loop.getIoScheduler().createPacedDisk(entry.getValue()), entry.getKey(), partition));
-        session.ifPresent(found -> loop.createWorker("earlier-session").execute(() -> completeSession(found)));
+                .flatMap(entry -> findSession(entry.getValue(), entry.getKey(), partition));
+        session.ifPresent(this::startOnce);
         return session;
+    }
+
+    /**
+     * Returns the previous day, if it had {@code partition} and none of {@code directories} is of its date. This
+     * blocks.
+     */
+    Optional<ClusterDay> findMissingDay(List<Disk> directories, int partition) {
+        ConfigVersion version = versionSupplier.get();
+        ClusterDay currentDay = version.config().day();
+        return version.endedDays().stream()
+                .reduce((earlier, later) -> later)
+                .filter(day -> partition < day.partitionCount() && day.tradingDay() != currentDay.tradingDay())
+                .map(day -> new ClusterDay(currentDay.clusterId(), currentDay.dayCounter() - 1, day.tradingDay()))
+                .filter(day -> directories.stream()
+                        .flatMap(disk -> IdentityFile.read(disk).stream())
+                        .noneMatch(identity -> identity.day().tradingDay() == day.tradingDay()));
+    }
+
+    /** Returns nothing if {@code disk} has the end of the session. This blocks. */
+    Optional<UnfinishedSession> findSession(Disk disk, ClusterDay day, int partition) {
+        return UnfinishedSession.find(loop.getIoScheduler().createPacedDisk(disk), day, partition);
+    }
+
+    /** Starts a worker that completes {@code session}, unless an earlier call has. */
+    void startOnce(UnfinishedSession session) {
+        if (startedSessions.add(session)) {
+            loop.createWorker("earlier-session").execute(() -> completeSession(session));
+        }
     }
 
     /** Makes the worker end soon, without waiting for it. */

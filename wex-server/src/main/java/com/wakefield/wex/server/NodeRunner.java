@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,9 @@ final class NodeRunner {
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
     private static final long STOP_TIMEOUT_NS = SECONDS.toNanos(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Holds the ITCH session of the previous day, in a publisher that lacks that day's directory. */
+    private static final String PREVIOUS_DAY_DIRECTORY_NAME = "previous-day";
 
     private final ClusterConfig startConfig;
     private final NodeConfig nodeConfig;
@@ -166,7 +171,7 @@ final class NodeRunner {
         PauseRefresher pauseRefresher = new PauseRefresher(loop, admin);
         loop.runUntil(
                 () -> {
-                    if (nodeConfig.kind() == NodeKind.GATEWAY && pauseRefresher.refreshIfPaused()) {
+                    if (!nodeConfig.kind().isReplicated() && pauseRefresher.refreshIfPaused()) {
                         // The loop reads its sockets before it runs the task that applies this version.
                         applyVersion(node, admin.getVersion());
                     }
@@ -235,10 +240,24 @@ final class NodeRunner {
         List<Disk> directories = createEarlierDirectories().listDirectories().stream()
                 .map(fence::guardDisk)
                 .toList();
-        PublisherNode publisher = new PublisherNode(loop, disk, directories, startConfig, nodeConfig);
+        Optional<ClusterDay> missingDay = earlierSessionJob.findMissingDay(directories, nodeConfig.partition());
+        Optional<Disk> missingDayDisk =
+                missingDay.map(day -> fence.guardDisk(new FileSystemDisk(dataDirectory, PageCache.loadControl())
+                        .openSubdirectory(PREVIOUS_DAY_DIRECTORY_NAME)));
+        PublisherNode publisher = new PublisherNode(
+                loop,
+                disk,
+                Stream.concat(directories.stream(), missingDayDisk.stream()).toList(),
+                startConfig,
+                nodeConfig);
         earlierSessionJob
                 .startIfNeeded(directories, nodeConfig.partition())
-                .ifPresent(publisher::serveUnfinishedSession);
+                .ifPresent(session -> publisher.serveUnfinishedSession(session, () -> {}));
+        missingDayDisk
+                .flatMap(dayDisk ->
+                        earlierSessionJob.findSession(dayDisk, missingDay.orElseThrow(), nodeConfig.partition()))
+                .ifPresent(session ->
+                        publisher.serveUnfinishedSession(session, () -> earlierSessionJob.startOnce(session)));
         return publisher;
     }
 

@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Extends a long pause of a gateway's event loop until the configuration is current again. A command that revokes a
- * password succeeds without a paused gateway, which would otherwise accept that password until its next poll.
+ * Extends a long pause of a gateway's, publisher's or relay's event loop until the configuration is current again. A
+ * command that revokes a password succeeds without a paused node, which would otherwise accept that password until its
+ * next poll.
  */
 final class PauseRefresher {
     private static final Logger LOG = LoggerFactory.getLogger(PauseRefresher.class);
@@ -18,7 +19,7 @@ final class PauseRefresher {
     /** The shortest {@code --timeout} for which a command waits for a node. */
     private static final long MIN_PAUSE_MS = 1_000;
 
-    /** A gateway must still serve while no partition has two replicas that answer. */
+    /** A node must still serve while no partition has two replicas that answer. */
     private static final long REFRESH_TIMEOUT_MS = 500;
 
     private final EventLoop loop;

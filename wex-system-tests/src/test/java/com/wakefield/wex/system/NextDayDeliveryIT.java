@@ -237,7 +237,6 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 355, message = "End of Session from the restarted publisher")
     void shouldEndTheItchSessionOfAPublisherThatLostItsDisk() throws IOException {
         assertSessionEndsAfterFailure(this::destroyNode);
     }
@@ -258,13 +257,12 @@ class NextDayDeliveryIT extends SystemTestBase {
             runWex("cluster start --dir D");
             readSystemEvents(newDayReader, endpoint, "OS");
 
-            WexProcess.waitUntil("End of Session or a rejected login", () -> {
+            // A login is rejected while the replay takes longer than 2 s, and must then be repeated.
+            WexProcess.waitUntil("End of Session from the restarted publisher", () -> {
                 reader.receiveMessages(endpoint);
-                return reader.hasSessionEnded() || reader.wasLoginRejected();
+                return reader.hasSessionEnded();
             });
-            assertThat(reader.hasSessionEnded())
-                    .as("End of Session from the restarted publisher")
-                    .isTrue();
+            assertThat(reader.getEventCodes()).isEqualTo("OSQMEC");
         }
     }
 

@@ -3,7 +3,9 @@ package com.wakefield.wex.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TextFiles;
@@ -15,17 +17,22 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A gateway that is paused during a change of the configuration. */
+/** A gateway, publisher or relay that is paused during a change of the configuration. */
 class PausedGatewayIT extends SystemTestBase {
-    @Test
-    void shouldNotAuthenticateAPasswordThatWasRotatedDuringThePause() throws IOException {
-        createCluster("--gateways 1 --sessions 2 --set reserved_orders=1000");
+    @ParameterizedTest
+    @CsvSource({"GATEWAY, ORDER, NATIVE", "PUBLISHER, FEED, FEED", "RELAY, FEED, FEED"})
+    void shouldNotAuthenticateAPasswordThatWasRotatedDuringThePause(
+            NodeKind kind, Service service, AccessProtocol protocol) throws IOException {
+        createCluster("--gateways 1 --sessions 2 --set reserved_orders=1000"
+                + (kind == NodeKind.GATEWAY ? "" : " --publishers 1 --relays 1"));
         ClusterConfig config = loadClusterConfig();
-        Endpoint endpoint = config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER);
-        Credentials oldCredentials = config.accounts().get(0).credentials();
-        List<JsonNode> gateways = waitForNodes(1, hasField("kind", "gateway"));
+        NodeConfig node = config.getNodes(kind).get(0);
+        Endpoint endpoint = node.getEndpoint(service);
+        Credentials oldCredentials = config.getAccounts(protocol).get(0).credentials();
+        List<JsonNode> nodes = waitForNodes(1, hasField("name", node.name()));
 
         try (EventLoop loop = new EventLoop(new SystemPlatform())) {
             // Loads the client's classes, so that the second handshake is faster than a poll of the configuration.
@@ -33,18 +40,18 @@ class PausedGatewayIT extends SystemTestBase {
             runUntilHandshakeEnds(loop, earlierConnection);
             earlierConnection.close();
             RawConnection connection;
-            sendSignal("STOP", gateways);
+            sendSignal("STOP", nodes);
             try {
                 runWex("admin rotate-credential --dir D --timeout 10 " + oldCredentials.username());
                 connection = RawConnection.connect(loop, endpoint, oldCredentials);
             } finally {
-                sendSignal("CONT", gateways);
+                sendSignal("CONT", nodes);
             }
             runUntilHandshakeEnds(loop, connection);
 
-            if (connection.isOpen() || connection.getCloseText().contains("revoked")) {
-                assertThat(TextFiles.read(workingDirectory.resolve("D/logs/gateway-0.log")))
-                        .as("the log of a gateway that has authenticated the old password")
+            if (connection.isOpen() || connection.getCloseText().matches(".*(revoked|was changed).*")) {
+                assertThat(TextFiles.read(workingDirectory.resolve("D/logs/" + node.name() + ".log")))
+                        .as("the log of a node that has authenticated the old password")
                         .contains("no replicas have confirmed the configuration");
             } else {
                 assertThat(connection.getCloseText()).contains("wrong password");

@@ -90,9 +90,10 @@ public final class ItchFeed implements AutoCloseable {
     }
 
     /** Only the end of its journal tells the name of {@code session}, so a login with any name of its day waits. */
-    public void serveUnfinishedSession(UnfinishedSession session) {
+    public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
         for (String name : SoupServer.listSessionNames(session.getDay().tradingDay(), format.partition())) {
             itchServer.addEndedSession(name, sequence -> {
+                onLogin.run();
                 EndedSession ended = session.getEndedSession();
                 return ended != null && ended.name().equals(name)
                         ? ended.tryOpenCursor(log.getReadWorker(), sequence)
