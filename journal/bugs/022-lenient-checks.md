@@ -1,6 +1,6 @@
 # Bug 22: checks are weaker than the promises
 
-Status: fixed.
+Status: open for a few late orders, which are counted but leave the result clean.
 
 **Found by.** The [fourth review](../check-reviews.md#fourth-review) of changed checks.
 
@@ -49,6 +49,11 @@ oversubscribed CPUs had none, and 0.5 to 0.8 s of subscribers' pauses that made 
 The 250 ms are not derived from a measurement, because none that the generator has can judge one order. An answer's or a ping's round trip includes the
 gateway's own wait, which is what the check must find. The host's retransmission counter names no connection, and misses a queue in the network.
 Only the kernel's timestamps of acknowledged segments could, which needs native calls. So they now only separate a violation from an undecided order.
+
+**What remains.** Up to 100 or 1% of the orders can be up to 255 ms late in a clean check, on loopback only within the generator's own lag. A limit of 0 is simple, but a client cannot
+tell such an order from a retransmission. One lost packet would then give exit status 3 for a run that fbfc45e passes, as would one pause of a crowded host. `--max-transit-ms 5` removes the allowance for
+retransmissions. For the same reason `ChaosIT` still accepts `INCONCLUSIVE`: it cannot prevent a pause of its machine.
+`SequencingDelayTest.shouldGiveNoVerdictOnOneOrderThatWasLate` is an expected failure.
 
 **Test.** `FeedPromisesTest` (`shouldGiveNoVerdict...`), `ChaosIT`, `CheckAllowanceIT`, `FirstOrderIT`, `SenderSettingsTest`, and in `SequencingDelayTest`:
 `shouldTimeAFixOrderToTheMillisecond`, `shouldNotPassManyLateOrdersBecauseTheGeneratorLags` and `shouldCountAnOrderThatARetransmissionMayExplain`.

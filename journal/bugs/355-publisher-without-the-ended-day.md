@@ -1,6 +1,6 @@
 # Bug 355: a publisher without the ended day's directory never serves its ITCH session
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent tester of the fix of [bug 284](284-paused-publishers-miss-the-end.md).
 
@@ -10,9 +10,10 @@ So does one that has lost its disk, or was down for that whole day. If that appl
 **Cause.** A publisher finds the session to complete by the identity file of its own earlier directory. The first release wrote none. It looks only at the latest one,
 so a session that it has not completed by the end of the next day also stays unfinished.
 
-**Attempts.** None. `ended-days.csv` names the day, so the replay could start in a new directory. But then every added or replaced publisher would replay the whole
-previous day during trading, and would recreate a directory that an operator has removed. Doing that only if no other publisher has the session is left to try.
+**Fix.** A publisher that has no directory of the previous day takes that day from `ended-days.csv`. When a reader's login names the session, it replays the replicas' journal into `previous-day` in its
+current directory. Starting at once would make every added or replaced publisher replay a whole day during trading. An older session is still served only by a publisher that has its directory.
 
-**Test.** `NextDayDeliveryIT.shouldEndTheItchSessionOfAPublisherThatLostItsDisk`, an expected failure.
+**Test.** `NextDayDeliveryIT.shouldEndTheItchSessionOfAPublisherThatLostItsDisk`.
 
-**Cost.** None.
+**Cost.** An authenticated reader can make such a publisher replay the previous day once, which takes the memory of a second matcher and the disk space of that day's `itch.log`. That also applies after an operator has
+removed the publisher's directory of that day, while two replicas have theirs.

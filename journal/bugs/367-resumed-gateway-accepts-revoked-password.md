@@ -12,7 +12,7 @@ attempts it had orders accepted.
 **Fix.** After a pause of at least 1 s, the shortest timeout of a command, a gateway's loop waits for that poll and applies its result before the next iteration. A login takes several iterations.
 
 The documented limit for a node that cannot poll stays: after 0.5 s the gateway logs a warning and serves on its old files. So does one that was cut off instead of paused, until its next poll.
-Publishers and relays do not wait, since their logins only read public data.
+Publishers and relays wait too, since [bug 375](375-resumed-feed-node-has-old-passwords.md).
 
 **Test.** `PausedGatewayIT`.
 

@@ -1,9 +1,13 @@
 package com.wakefield.wex.marketdata;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -53,5 +57,50 @@ class StaleMarkTest {
         feed.tradeFor(900);
 
         assertThat(subscriber.isEveryBookStale()).isTrue();
+    }
+
+    @Test
+    void shouldMarkBooksStaleThatALaggingNewParentCannotReplace() {
+        VerifyingSubscriber subscriber = returnToLaggingParent();
+
+        assertThat(subscriber.isEveryBookStale()).isTrue();
+
+        listLinksToPlannedParent().forEach(SimulatedLink::reset);
+        feed.runFor(6_000);
+        assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 377, message = "the parents of relay-2-0")
+    void shouldNotReturnToALaggingParent() {
+        returnToLaggingParent();
+
+        assertThat(RecordedMetrics.collectFrom(feed.getNode("relay-2-0")))
+                .as("the parents of relay-2-0")
+                .containsKey("feed_parent_ready parent "
+                        + feed.getConfig("relay-1-1").getEndpoint(Service.FEED));
+    }
+
+    /** Returns a subscriber of relay-2-0, 1.5 s after that has been due to return to a parent that is 4 s behind. */
+    private VerifyingSubscriber returnToLaggingParent() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+        SimulatedLink childLink = feed.simulation.getNetwork().getLink("relay-2-0", "relay-1-0");
+        childLink.setRefusing(true);
+        // The steps are too small to cause a silence.
+        for (int delayMs = 0; delayMs < 4_000; delayMs += 50) {
+            long delayNs = MILLISECONDS.toNanos(delayMs);
+            listLinksToPlannedParent().forEach(link -> link.setFixedDelayNs(delayNs));
+            feed.tradeFor(50);
+        }
+        feed.tradeFor(5_000);
+        childLink.reset();
+        // The child tries its planned parent every 2 s from its start.
+        feed.tradeFor((int) (11_500 - NANOSECONDS.toMillis(feed.simulation.getNowNs())));
+        return subscriber;
+    }
+
+    private Stream<SimulatedLink> listLinksToPlannedParent() {
+        return Stream.of("publisher-0-0", "publisher-0-1")
+                .map(publisher -> feed.simulation.getNetwork().getLink(publisher, "relay-1-0"));
     }
 }

@@ -35,6 +35,9 @@ final class LinkServer implements Acceptor {
     /** Publishers compare the replicas' saved positions, to notice a frozen or lagging source. */
     private static final long POSITION_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
+    /** A backup whose primary's messages take longer has an old saved position, although they keep arriving. */
+    private static final long MAX_PRIMARY_STATUS_AGE_NS = MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final ClusterConfig config;
     private final NodeConfig node;
@@ -158,7 +161,9 @@ final class LinkServer implements Acceptor {
     private boolean isSavedPositionRecent() {
         ReplicaRole role = replica.getServingRole();
         boolean hasQuorum = (role == ReplicaRole.PRIMARY && replica.hasBackup())
-                || (role == ReplicaRole.BACKUP && replica.findPrimaryPeerIndex().isPresent());
+                || (role == ReplicaRole.BACKUP
+                        && replica.findPrimaryPeerIndex().isPresent()
+                        && replica.hasPrimaryStatusAfter(loop.getNowNs() - MAX_PRIMARY_STATUS_AGE_NS));
         // The journal of a new primary can end before requiredSavedPosition.
         return hasQuorum
                 && replica.getSavedPosition() >= Math.min(requiredSavedPosition, replica.getPrimaryEndPosition());

@@ -91,6 +91,12 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 .map(Peer::getIndex);
     }
 
+    /** Returns whether the primary is another replica, whose newest status was certainly sent after {@code timeNs}. */
+    public boolean hasPrimaryStatusAfter(long timeNs) {
+        Peer primary = peerSet.findPrimary();
+        return primary != null && primary.hasStatusAfter(timeNs);
+    }
+
     /**
      * Returns an upper bound of what any replica knows to be saved in this epoch: the end of the primary's journal, on
      * a backup as of the primary's last message.

@@ -31,6 +31,23 @@ class FeedScenarioTest extends ScriptedScenario {
     }
 
     @Test
+    void shouldStopBeingCurrentBesideABackupWhoseInputIsDelayed() {
+        ClusterNode publisher = cluster.getNodes(NodeKind.PUBLISHER).get(0);
+        assertOrdersAreAccepted(1);
+
+        // The steps are too small to cause a silence.
+        for (int delayMs = 0; delayMs < 2_000; delayMs += 10) {
+            for (ClusterNode source : List.of(primary, backups.get(1))) {
+                cluster.getLink(source, publisher).setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+                cluster.getLink(source, backups.get(0)).setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+            }
+            simulation.runFor(Duration.ofMillis(40));
+        }
+
+        assertThat(publisher.isReady()).isFalse();
+    }
+
+    @Test
     void shouldKeepTheCheckpointIfTheReplicaCannotReadItsLastEntry() {
         ClusterNode publisher = cluster.getNodes(NodeKind.PUBLISHER).get(0);
         while (!publisher.getDisk().exists("checkpoint")) {

@@ -49,6 +49,11 @@ final class LagMonitor {
         return isLagging() ? 0 : loop.getNowNs() - confirmedNs;
     }
 
+    /** Returns the time until the books are too old, unless a later confirmation covers them. */
+    long getRemainingNs() {
+        return MAX_AGE_NS - (loop.getNowNs() - confirmedNs);
+    }
+
     /** The books have every change that was published before {@code timeNs}, except for {@code outdatedTopics}. */
     void onConfirmation(long timeNs, BitSet outdatedTopics) {
         confirmedNs = Math.max(confirmedNs, timeNs);
@@ -62,7 +67,7 @@ final class LagMonitor {
             markedTopics.stream().forEach(conflator::clearStaleMark);
             markedTopics.clear();
         }
-        lagTimer.schedule(MAX_AGE_NS - ageNs);
+        lagTimer.schedule(getRemainingNs());
     }
 
     /** The parent has overwritten the topic's stale mark. */

@@ -78,6 +78,10 @@ public final class ParentLink {
     private final LongArrayList siblingSymbols = new LongArrayList();
 
     private final Timer intervalTimer;
+
+    /** A new parent whose books are older than this relay's sends neither images nor marks, but answers probes. */
+    private final Timer imageTimer;
+
     private final SubscribeTopicEncoder subscribeEncoder = new SubscribeTopicEncoder();
     private final BookAgeProbeEncoder probeEncoder = new BookAgeProbeEncoder();
     private final BookAgeReplyDecoder replyDecoder = new BookAgeReplyDecoder();
@@ -102,6 +106,7 @@ public final class ParentLink {
         this.lagMonitor = new LagMonitor(loop, name, conflator, linkTopics);
         this.batch = new DifferenceBatch(conflator, lagMonitor::onStateUpdate);
         this.intervalTimer = loop.createTimer(this::startNextInterval);
+        this.imageTimer = loop.createTimer(batch::markOutdatedBooksStale);
         this.connector = new FeedConnector(
                 loop,
                 parents,
@@ -236,6 +241,9 @@ public final class ParentLink {
         @Override
         public void onActivate(Connection connection) {
             batch.awaitImages(linkTopics);
+            if (!imageTimer.isScheduled()) {
+                imageTimer.schedule(lagMonitor.getRemainingNs());
+            }
             announcedTopics.clear();
             siblingSymbols.clear();
             dirtyTopics.clear();
