@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.EventLoop;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArrivalEstimatorTest {
     private final Simulation simulation = new Simulation(1);
@@ -66,6 +69,42 @@ class ArrivalEstimatorTest {
         assertThat(readAndGetWaitMs(2_896, false)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1_000})
+    void shouldKeepTheAgeOfABurstThatRefillsTheReceiveBuffer(int readIntervalUs) {
+        simulation.runFor(Duration.ofMillis(50));
+        for (int count = 0; count < 3; count++) {
+            emptyFullBuffer(readIntervalUs, 100);
+        }
+
+        assertThat(readAndGetWaitMs(2_896, false)).isEqualTo(3 * 30 * readIntervalUs / 1_000);
+    }
+
+    @Test
+    void shouldForgetABurstAfterAGap() {
+        simulation.runFor(Duration.ofMillis(50));
+        emptyFullBuffer(1_000, 1_000);
+
+        assertThat(readAndGetWaitMs(2_896, false)).isZero();
+    }
+
+    @Test
+    void shouldNotAddUpTheAgesOfLargeReadsThatEachEmptyTheSocket() {
+        simulation.runFor(Duration.ofMillis(50));
+        for (int count = 0; count < 100; count++) {
+            readAndRun(40_000, false, 100);
+        }
+
+        assertThat(readAndGetWaitMs(2_896, false)).isZero();
+    }
+
+    private void emptyFullBuffer(int readIntervalUs, int gapUs) {
+        for (int count = 0; count < 30; count++) {
+            readAndRun(4_096, true, readIntervalUs);
+        }
+        readAndRun(2_048, false, gapUs);
+    }
+
     private void pauseForMs(long durationMs) {
         simulation.runFor(Duration.ofMillis(50));
         process.pause();
@@ -78,11 +117,15 @@ class ArrivalEstimatorTest {
     }
 
     private long readAndGetWaitMs(int length, boolean filledBuffer) {
+        readAndRun(length, filledBuffer, 1_000);
+        return Math.round((double) waitNs / MILLISECONDS.toNanos(1));
+    }
+
+    private void readAndRun(int length, boolean filledBuffer, int durationUs) {
         process.execute(() -> {
             estimator.onRead(length, filledBuffer);
             waitNs = loop.getNowNs() - estimator.getArrivalNs();
         });
-        simulation.runFor(Duration.ofMillis(1));
-        return Math.round((double) waitNs / MILLISECONDS.toNanos(1));
+        simulation.runFor(Duration.of(durationUs, ChronoUnit.MICROS));
     }
 }

@@ -1,12 +1,13 @@
 package com.wakefield.wex.transport;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Bounds how long the input of one socket has waited: no longer than since the socket was last seen empty.
  *
- * <p>A long wait can fill the receive buffer. More old input then waits at the sender, and follows with gaps in which
- * the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended.
+ * <p>A long wait or a burst can fill the receive buffer. More old input then waits at the sender, and follows with gaps
+ * in which the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended.
  */
 public final class ArrivalEstimator {
     /** Less than this cannot have filled a receive buffer. */
@@ -16,6 +17,11 @@ public final class ArrivalEstimator {
 
     /** A fast sender has no short reads. Its overflow ends after as long as the wait, or after one retransmission. */
     private static final long MAX_OVERFLOW_DURATION_NS = MILLISECONDS.toNanos(250);
+
+    /**
+     * The read that empties a full receive buffer opens the window, and the sender's next input follows in this time.
+     */
+    private static final long REFILL_DELAY_NS = MICROSECONDS.toNanos(250);
 
     /** A smaller error is not worth a system call. */
     private static final long SLOW_ITERATION_NS = MILLISECONDS.toNanos(2);
@@ -30,6 +36,11 @@ public final class ArrivalEstimator {
     private boolean hasUnreadInput;
 
     private long backlogLength;
+    private boolean hasLongWait;
+
+    /** What has been read since the socket was last empty. */
+    private long runLength;
+
     private long overflowEndNs = NO_OVERFLOW;
 
     public ArrivalEstimator(EventLoop loop) {
@@ -45,10 +56,15 @@ public final class ArrivalEstimator {
         arrivalNs = emptySinceNs;
         backlogLength += length;
         long nowNs = loop.getNowNs();
-        if (overflowEndNs == NO_OVERFLOW
+        if (!hasLongWait
                 && backlogLength >= MIN_OVERFLOW_LENGTH
                 && nowNs - arrivalNs > QueueDelayController.MAX_QUEUED_NS) {
+            hasLongWait = true;
             overflowEndNs = nowNs + Math.min(nowNs - arrivalNs, MAX_OVERFLOW_DURATION_NS);
+        }
+        runLength = (hasUnreadInput ? runLength : 0) + length;
+        if (hasUnreadInput && runLength >= MIN_OVERFLOW_LENGTH) {
+            overflowEndNs = Math.max(overflowEndNs, nowNs + REFILL_DELAY_NS);
         }
         boolean isShort = length < MIN_FULL_SEGMENT_LENGTH && !hasUnreadInput;
         hasUnreadInput = filledBuffer;
@@ -112,6 +128,7 @@ public final class ArrivalEstimator {
     private void endBacklog(long timeNs) {
         emptySinceNs = timeNs;
         backlogLength = 0;
+        hasLongWait = false;
         overflowEndNs = NO_OVERFLOW;
     }
 }
