@@ -13,7 +13,7 @@ stale login that is newer than the current one, in its replicated state. That lo
 journals that one again, which discards the stale one. So a standby keeps both its session and its setting.
 
 Two clients' logins are ordered by their ages. An age now includes the time in the gateway's window and on the link to the primary. Without that, a delayed earlier
-login replaced a later one's setting. A peer's copy lacks only its time on the wire between the two gateways.
+login replaced a later one's setting. A peer's copy needed the same ([bug 379](379-delayed-login-copy.md)).
 A login that closes after it was forwarded is forwarded again as closed, and no longer counts as its own successor.
 
 Exchanging login numbers between gateways was not chosen, because a restart of all of them loses the numbers.

@@ -81,7 +81,7 @@
     <field name="symbol" id="1" type="int64"/>
   </sbe:message>
 
-  <sbe:message name="LinkProbe" id="59" sinceVersion="2" description="From a gateway or publisher to a replica, or from a FIX gateway to a gateway."/>
+  <sbe:message name="LinkProbe" id="59" sinceVersion="2" description="From a gateway or publisher to a replica, or from a gateway or FIX gateway to a gateway."/>
 
   <sbe:message name="LinkProbeReply" id="60" sinceVersion="2">
     <field name="timeNs" id="1" type="int64" description="On the sender's monotonic clock."/>

@@ -9,6 +9,11 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.HeldLoginDecoder;
+import com.wakefield.wex.protocol.codec.InputTimeDecoder;
+import com.wakefield.wex.protocol.codec.InputTimeEncoder;
+import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
+import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.ReachabilityQueryDecoder;
 import com.wakefield.wex.protocol.codec.ReachabilityQueryEncoder;
@@ -21,6 +26,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -86,7 +92,7 @@ final class GatewayPeers {
     }
 
     void stopQueries() {
-        peersByEndpoint.values().forEach(peer -> peer.connector.close());
+        peersByEndpoint.values().forEach(Peer::close);
         peersByEndpoint.clear();
     }
 
@@ -118,16 +124,23 @@ final class GatewayPeers {
     }
 
     private final class QueryHandler implements ConnectionHandler {
+        /** When the peer sent the logins that follow, on this gateway's clock. */
+        private long sendTimeNs = Long.MAX_VALUE;
+
         @Override
         public void onFrame(Connection connection, Frame frame) {
             switch (frame.getType()) {
                 case ReachabilityQueryDecoder.TEMPLATE_ID -> sendReply(connection);
-                case HeldLoginDecoder.TEMPLATE_ID -> onHeldLogin(frame, connection.getArrivalNs());
+                case HeldLoginDecoder.TEMPLATE_ID -> onHeldLogin(frame);
+                case InputTimeDecoder.TEMPLATE_ID ->
+                    sendTimeNs = frame.decode(new InputTimeDecoder()).expectedArrivalNs();
+                case LinkProbeDecoder.TEMPLATE_ID ->
+                    LinkProber.answerProbe(loop, connection, new LinkProbeReplyEncoder());
                 default -> throw frame.createUnexpectedTypeException();
             }
         }
 
-        private void onHeldLogin(Frame frame, long arrivalNs) {
+        private void onHeldLogin(Frame frame) {
             HeldLoginDecoder message = frame.decode(new HeldLoginDecoder());
             UnsafeBuffer input = new UnsafeBuffer(new byte[frame.getPayloadLength(message)]);
             input.putBytes(0, frame.getBuffer(), frame.getPayloadOffset(message), input.capacity());
@@ -136,7 +149,7 @@ final class GatewayPeers {
             if (inputFrame.getType() == MarkInputDecoder.TEMPLATE_ID) {
                 partition.getHeldMarks().addSharedMark(inputFrame.decode(new MarkInputDecoder()));
             } else {
-                partition.getLogins().addSharedInput(input, arrivalNs);
+                partition.getLogins().addSharedInput(input, Math.min(sendTimeNs, loop.getNowNs()));
             }
         }
 
@@ -164,20 +177,38 @@ final class GatewayPeers {
         /** See ReachabilityReply. */
         private BitSet reply = new BitSet();
 
+        private LinkProber prober;
         private long replyExpiryNs = Long.MIN_VALUE;
         private long lastShareNs;
         private boolean refused;
 
         Peer(Endpoint endpoint) {
             connector = new Connector(loop, List.of(endpoint), ConnectionOptions.INTERNAL, credentials, this);
+            prober = new LinkProber(loop, connector.getConnection(), () -> {});
+        }
+
+        void close() {
+            prober.stop();
+            connector.close();
         }
 
         void sendQuery() {
             if (connector.getConnection().isOpen()) {
                 connector.getConnection().append(new ReachabilityQueryEncoder());
                 partitions.forEach(this::shareMarks);
-                partitions.forEach(
-                        partition -> partition.getLogins().shareInputs(connector.getConnection(), lastShareNs));
+                shareLogins(connector.getConnection());
+            }
+        }
+
+        /**
+         * A copy that is delayed must not seem newer than it is, so the logins wait until the peer's clock is known.
+         */
+        private void shareLogins(Connection connection) {
+            if (!prober.isStarting()) {
+                connection
+                        .append(new InputTimeEncoder())
+                        .expectedArrivalNs(prober.computeArrivalNs(loop.getNowNs()) - prober.getPathDelayNs());
+                partitions.forEach(partition -> partition.getLogins().shareInputs(connection, lastShareNs));
                 lastShareNs = loop.getNowNs();
             }
         }
@@ -197,14 +228,25 @@ final class GatewayPeers {
             connection.prioritize();
             Arrays.fill(markShareNumbers, 0);
             lastShareNs = Long.MIN_VALUE;
+            prober = new LinkProber(loop, connection, () -> {});
+            prober.start();
             sendQuery();
         }
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            if (frame.getType() != ReachabilityReplyDecoder.TEMPLATE_ID) {
-                throw frame.createUnexpectedTypeException();
+            switch (frame.getType()) {
+                case ReachabilityReplyDecoder.TEMPLATE_ID -> onReachabilityReply(frame);
+                case LinkProbeReplyDecoder.TEMPLATE_ID -> {
+                    LinkProbeReplyDecoder probeReply = frame.decode(new LinkProbeReplyDecoder());
+                    prober.onReply(probeReply.timeNs(), probeReply.maxQueuedNs(), connection.getArrivalNs());
+                    shareLogins(connection);
+                }
+                default -> throw frame.createUnexpectedTypeException();
             }
+        }
+
+        private void onReachabilityReply(Frame frame) {
             ReachabilityReplyDecoder message = frame.decode(new ReachabilityReplyDecoder());
             byte[] payload = new byte[frame.getPayloadLength(message)];
             frame.getBuffer().getBytes(frame.getPayloadOffset(message), payload);
@@ -215,6 +257,7 @@ final class GatewayPeers {
 
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
+            prober.stop();
             refused = reason == DisconnectReason.CONNECTION_LOST;
         }
     }

@@ -109,11 +109,11 @@ final class PartitionLogins {
     }
 
     /** Forwards another gateway's login like a closed one. If both arrive, the second has no effect. */
-    void addSharedInput(UnsafeBuffer frame, long arrivalNs) {
+    void addSharedInput(UnsafeBuffer frame, long sendTimeNs) {
         LoginInputDecoder decoder = decodeInput(frame);
         LoginId login = LoginId.fromInput(decoder);
         if (!unsavedInputs.containsKey(login)) {
-            UnsavedInput input = new UnsavedInput(frame, arrivalNs - MILLISECONDS.toNanos(decoder.closedAgeMs()));
+            UnsavedInput input = new UnsavedInput(frame, sendTimeNs - MILLISECONDS.toNanos(decoder.closedAgeMs()));
             input.closed = true;
             removePredecessors(login, input.submissionNs);
             unsavedInputs.put(login, input);

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,25 @@ class StaleLoginTest {
         exchange.runForMs(12_000);
 
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0, false", "0, 1000, true"})
+    void shouldNotTakeAPeersDelayedCopyForALaterLogin(int earlierPeriodMs, int laterPeriodMs, boolean isCanceled) {
+        enterOrder(0).getConnection().close();
+        exchange.pausePartition(0);
+        SimulatedLink peerLink = exchange.getLink(exchange.getGateway(0), exchange.getGateway(1));
+        peerLink.setBlocked(true);
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, earlierPeriodMs, 0);
+        exchange.resumePartition(0);
+        exchange.runForMs(800);
+        logInAndClose(OWNER_LOGIN_NUMBER + 2, laterPeriodMs, 1);
+
+        exchange.runForMs(300);
+        peerLink.setBlocked(false);
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
     }
 
     private PlainMember enterOrder(int gracePeriodMs) {

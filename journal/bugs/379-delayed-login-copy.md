@@ -1,0 +1,15 @@
+# Bug 379: A delayed copy of an earlier login replaces the last login's grace period
+
+Status: fixed.
+
+**Found by.** An independent tester of the fix of [bug 347](347-stale-login-in-an-outage.md).
+
+**Symptom.** A link between two gateways delivered nothing for 2.5 s. Afterwards, a session's orders were canceled, or kept, by the setting of its second last login.
+
+**Cause.** A gateway dated a peer's copy of a held login from its arrival. The partition then took that login for a newer one with a stale number.
+
+**Fix.** A gateway probes each peer for the offset of its clock, as it does a primary, and says when it sent the copies. The offset is a lower bound, so a copy cannot seem newer than it is.
+
+**Test.** `StaleLoginTest.shouldNotTakeAPeersDelayedCopyForALaterLogin`.
+
+**Cost.** On a new connection to a peer, the copies wait for four round trips.
