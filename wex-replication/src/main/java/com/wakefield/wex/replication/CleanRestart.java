@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a replica restart without a recovery while one of its peers is down. At a clean stop, it leaves its final state
- * in the memory of the other peer, where no disk image rolls it back. If the next process has exactly that journal, it
- * continues as after a pause.
+ * Lets a replica restart without a recovery while one of its peers is down or recovering. At a clean stop, it leaves
+ * its final state in the memory of the other peer, where no disk image rolls it back. If the next process has exactly
+ * that journal, it continues as after a pause.
  *
  * <p>No process in between can have voted or acknowledged alone: it would have needed that peer, which returns the
  * state only once.
@@ -52,17 +52,18 @@ final class CleanRestart {
     }
 
     /**
-     * If this replica is recovered and at most one peer is alive, sends the final state to the one heard last, closes
-     * the peer set and returns true.
+     * If this replica is recovered and at most one peer is alive and recovered, sends the final state to that peer or
+     * else the one heard last, closes the peer set and returns true.
      */
     boolean trySendFinalState(long nowNs) {
         Peer witness = peerSet.getPeers().stream()
                 .filter(Peer::hasAnswered)
-                .max(Comparator.comparingLong(peer -> peer.getConnection().getLastFrameNs()))
+                .max(Comparator.comparing((Peer peer) -> isAvailable(peer, nowNs))
+                        .thenComparingLong(peer -> peer.getConnection().getLastFrameNs()))
                 .orElse(null);
         if (state.isRecovering()
                 || witness == null
-                || peerSet.getPeers().stream().allMatch(peer -> peer.isAlive(nowNs))
+                || peerSet.getPeers().stream().allMatch(peer -> isAvailable(peer, nowNs))
                 || storage.getJournalEnd().position() == 0) {
             return false;
         }
@@ -106,6 +107,10 @@ final class CleanRestart {
         if (finalState != null) {
             finalState.appendTo(peer.getConnection(), peer.getIndex());
         }
+    }
+
+    private static boolean isAvailable(Peer peer, long nowNs) {
+        return peer.isAlive(nowNs) && !peer.hasRole(ReplicaRole.RECOVERING);
     }
 
     private void resumeFrom(FinalState finalState) {

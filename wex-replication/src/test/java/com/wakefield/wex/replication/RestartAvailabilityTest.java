@@ -106,6 +106,28 @@ class RestartAvailabilityTest {
     }
 
     @Test
+    void shouldResumeAfterACleanStopWhileACutLinkKeepsAnotherReplicaFromRecovering() {
+        setLinkBlocked(primary, firstBackup, true);
+        replicaSet.saveInputs(5);
+        firstBackup.crash();
+        firstBackup.start();
+        replicaSet.finishBackgroundWork();
+        assertThat(firstBackup.getReplica().getRole()).isEqualTo(ReplicaRole.RECOVERING);
+
+        stopCleanly(secondBackup);
+        // With this entry, only the primary could win a cold election.
+        primary.getProcess().execute(primary.getReplica()::sealEntry);
+        replicaSet.finishBackgroundWork();
+        assertThat(primary.getReplica().getEndPosition())
+                .isGreaterThan(secondBackup.getReplica().getEndPosition());
+        secondBackup.start();
+
+        replicaSet.saveInputs(1);
+        setLinkBlocked(primary, firstBackup, false);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
     void shouldResumeAfterACleanStopDuringAPauseOfTheRemainingPeer() {
         firstBackup.crash();
         replicaSet.saveInputs(5);
