@@ -22,3 +22,4 @@ the write would shorten that window from the rest of one iteration to one system
 `shouldAcceptAnOrderThatWasSentAtTheEndOfAPauseOfThePrimary`. `shouldRefuseAnOrderWhoseGatewayPausedBeforeItsWriteJustAfterItsLinkBecameFast` is an expected failure.
 
 **Cost.** 16 more bytes per batch. After a pause or a long iteration of the primary, `queuedUs` can be too high by up to the path delay, so more orders on a slow link get `BUSY` then.
+Three pairs of 12 s at 4,000 messages/s, on four CPUs of a crowded host, had 13.2, 11.2 and 11.4% `BUSY` without the primary's part, and 13.5, 11.2 and 11.6% with it.
