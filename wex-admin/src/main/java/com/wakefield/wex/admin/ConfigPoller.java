@@ -48,6 +48,9 @@ final class ConfigPoller {
     private long lastQuorumNs;
     private boolean hasWarned;
 
+    /** The sum of the retry delays since the last quorum. Unlike the time since then, it excludes a pause. */
+    private long totalRetryDelayNs;
+
     /** Whether the last poll has had its quorum. */
     private boolean isIdle;
 
@@ -102,6 +105,7 @@ final class ConfigPoller {
             if (++replyCount == ConfigOperations.QUORUM) {
                 lastQuorumNs = loop.getNowNs();
                 hasWarned = false;
+                totalRetryDelayNs = 0;
                 isIdle = true;
                 timer.schedule(callbacks.size() > callbackCount ? MIN_RETRY_DELAY_NS : POLL_INTERVAL_NS);
                 listener.onQuorum();
@@ -122,7 +126,9 @@ final class ConfigPoller {
             }
             connections.values().forEach(AdminConnection::close);
             partition++;
-            timer.schedule(Math.min(POLL_INTERVAL_NS, MIN_RETRY_DELAY_NS + outageNs / 20));
+            long retryDelayNs = Math.min(POLL_INTERVAL_NS, MIN_RETRY_DELAY_NS + totalRetryDelayNs / 20);
+            totalRetryDelayNs += retryDelayNs;
+            timer.schedule(retryDelayNs);
         }
     }
 }

@@ -13,6 +13,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
@@ -62,6 +63,27 @@ class ConfigPollerTest {
         simulation.runFor(Duration.ofMinutes(1));
 
         process.resume();
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(receivedRevision).isEqualTo(7);
+    }
+
+    @Test
+    void shouldRetryAtOnceIfAPollFailsBecauseOfALongPause() {
+        SimulatedProcess process = simulation.startProcess("gateway");
+        ConfigPoller poller = new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofSeconds(1));
+        SimulatedLink replyLink = simulation.getNetwork().getLink("host", "gateway");
+        replyLink.setBlocked(true);
+        process.execute(() -> poller.requestPoll(() -> {}));
+        simulation.runFor(Duration.ofMillis(10));
+        process.pause();
+        publishedRevision = 7;
+        simulation.runFor(Duration.ofMinutes(1));
+
+        process.resume();
+        simulation.runFor(Duration.ofMillis(1));
+        replyLink.setBlocked(false);
         simulation.runFor(Duration.ofMillis(50));
 
         assertThat(receivedRevision).isEqualTo(7);
