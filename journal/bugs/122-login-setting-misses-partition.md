@@ -14,10 +14,11 @@ forwards it with its age, so it cannot fence a later login. A file was chosen ov
 
 A new primary that no gateway has reached postpones the cancels that become due. It journals each before the first request or login that is newer than it, or
 250 ms after the first gateway's link opens. So only a held login from before the deadline averts a cancel, and the orders cannot trade meanwhile.
+One whose number is [stale](347-stale-login-in-an-outage.md) does so too: `StaleLoginTest.shouldApplyTheSettingIfThePartitionsReturnBeforeAnyGateway`.
 
 **What remains.** If the partition serves a gateway without a copy while every gateway with one is down, it applies the earlier login's setting. So it can cancel orders
 after 3 s, or the earlier period if that is longer, although the last login asked to keep them. A cancel that only the last login asked for waits for a gateway with a copy.
-A held login whose number is [stale](347-stale-login-in-an-outage.md) does not avert a postponed cancel. A gateway whose disk fails or stalls has its copy only in memory.
+A gateway whose disk fails or stalls has its copy only in memory.
 
 **Why that remains.** Take two runs in which the partition and gateway B are down. In the first, the member logs in at gateway A without a grace period. In the second it does not log in.
 Then A fails, the partition and B return, and another member sends a crossing order through B. The replicas and B have received the same bytes in both runs, and

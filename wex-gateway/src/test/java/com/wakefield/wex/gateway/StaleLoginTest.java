@@ -146,6 +146,23 @@ class StaleLoginTest {
         assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "1000, true"})
+    void shouldApplyTheSettingIfThePartitionsReturnBeforeAnyGateway(int stalePeriodMs, boolean isCanceled) {
+        PlainMember owner = enterOrder(1_000);
+        pausePartitions();
+        owner.getConnection().close();
+        logInAndClose(1, stalePeriodMs, 1);
+        List<NodeConfig> gateways = List.of(exchange.getGateway(0), exchange.getGateway(1));
+        gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
+        resumePartitions(8_000);
+
+        gateways.forEach(exchange::start);
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
     private PlainMember enterOrder(int gracePeriodMs) {
         PlainMember member = new PlainMember(exchange, 1, OWNER_LOGIN_NUMBER, gracePeriodMs);
         member.enterOrder(ACME);

@@ -45,18 +45,30 @@ final class ClientLogins {
         }
     }
 
-    /** Call this for each other login. A client's own lower number is an earlier login, whatever its age says. */
+    /** Call this for each other login. */
     void onStaleLogin(LoginInputDecoder login, long timestampNs) {
+        if (replacesGracePeriod(login, timestampNs)) {
+            staleLoginsBySession.put(
+                    login.session(),
+                    new StaleLogin(
+                            login.loginToken(),
+                            computeLoginTimestampNs(login, timestampNs),
+                            login.cancelOnDisconnectMs()));
+        }
+    }
+
+    /**
+     * Returns whether {@code login}, if it is stale and journaled at {@code timestampNs}, sets the grace period. A
+     * client's own lower number is an earlier login, whatever its age says.
+     */
+    boolean replacesGracePeriod(LoginInputDecoder login, long timestampNs) {
         int session = login.session();
-        long loginTimestampNs = computeLoginTimestampNs(login, timestampNs);
         StaleLogin previous = staleLoginsBySession.get(session);
-        if (login.closedAgeMs() != 0
+        return login.closedAgeMs() != 0
                 && (login.clientId() == NO_CLIENT_ID
                         || login.clientId() != getFirstLogin(session).clientId())
-                && loginTimestampNs > (previous == null ? getLoginTimestampNs(session) : previous.timestampNs())) {
-            staleLoginsBySession.put(
-                    session, new StaleLogin(login.loginToken(), loginTimestampNs, login.cancelOnDisconnectMs()));
-        }
+                && computeLoginTimestampNs(login, timestampNs)
+                        > (previous == null ? getLoginTimestampNs(session) : previous.timestampNs());
     }
 
     @Nullable

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -127,6 +128,26 @@ final class DisconnectMonitor {
     void onGatewayFrame(Frame frame) {
         if (!postponedCancels.isEmpty() && replica.canAppend(replica.getServingEpoch())) {
             postponedCancels.onGatewayInput(frame);
+            if (frame.getType() == LoginInputDecoder.TEMPLATE_ID) {
+                withdrawCancelForStaleLogin(frame.decode(new LoginInputDecoder()));
+            }
+        }
+    }
+
+    /**
+     * Only a higher login number makes a DisconnectInput ineffective. A stale login with an opening number follows a
+     * takeover, so {@link LoginFilter} discards it.
+     */
+    private void withdrawCancelForStaleLogin(LoginInputDecoder login) {
+        PartitionState state = replica.getDrainedStateMachine();
+        Disconnection disconnection = disconnectionsBySession.get(login.session());
+        if (disconnection != null
+                && disconnection.loginToken() != login.loginToken()
+                && login.openingLoginNumber() == 0
+                && state.getClientLogins()
+                        .replacesGracePeriod(login, loop.getClock().getWallClockNs())
+                && postponedCancels.withdrawCancel(login.session())) {
+            disconnectionsBySession.remove(login.session());
         }
     }
 
@@ -214,7 +235,7 @@ final class DisconnectMonitor {
             return false;
         }
         disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));
-        postponedCancels.submitCancel(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
+        postponedCancels.submitCancel(session, ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
         LOG.info("session {} did not return within {} ms; canceling its {} orders", session, gracePeriodMs, orderCount);
         return true;
     }

@@ -8,6 +8,8 @@ import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds the {@code DisconnectInput}s of a new primary that no gateway has reached, because the first gateway may bring
@@ -15,10 +17,12 @@ import org.agrona.DirectBuffer;
  * request or login that is newer than it, so only an older login can make it ineffective.
  */
 final class PostponedCancels {
+    private static final Logger LOG = LoggerFactory.getLogger(PostponedCancels.class);
+
     /** How long the first gateway has to forward its held logins. */
     private static final long HELD_LOGIN_TIMEOUT_NS = MILLISECONDS.toNanos(250);
 
-    private record Cancel(long dueNs, DirectBuffer input) {}
+    private record Cancel(int session, long dueNs, DirectBuffer input) {}
 
     private final EventLoop loop;
     private final Sequencer sequencer;
@@ -44,9 +48,17 @@ final class PostponedCancels {
     }
 
     /** Journals {@code input} now or later. This and the following methods require a replica that can append. */
-    void submitCancel(DirectBuffer input) {
-        cancels.add(new Cancel(loop.getNowNs(), input));
+    void submitCancel(int session, DirectBuffer input) {
+        cancels.add(new Cancel(session, loop.getNowNs(), input));
         poll();
+        if (!cancels.isEmpty()) {
+            LOG.info("the cancel for session {} waits for a gateway, whose held logins can avert it", session);
+        }
+    }
+
+    /** Returns whether {@code session} had a postponed cancel. */
+    boolean withdrawCancel(int session) {
+        return cancels.removeIf(cancel -> cancel.session() == session);
     }
 
     void poll() {
