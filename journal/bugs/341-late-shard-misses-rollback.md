@@ -13,7 +13,7 @@ that session fill, until its stream has as many reports as before. The shard the
 compares it before it delivers any later one. A difference counts as a missing report: a shard's halts the partition, and a member's ends its session.
 
 A position from before a recovery is not compared, since the notice says what is void. Neither is one whose report stays unreadable through 32 replays.
-Otherwise an unmounted archive would block the live reports of an idle session whose last report ends a block.
+Otherwise an unmounted archive could block later reports that are readable. An up-to-date stream needs no disk read ([bug 380](380-stalled-archive-blocks-resume.md)).
 
 **Test.** `PartitionRollbackTest.shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown` and `ResumeVerificationTest`.
 

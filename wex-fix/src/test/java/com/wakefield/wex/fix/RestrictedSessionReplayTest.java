@@ -2,7 +2,6 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,8 @@ class RestrictedSessionReplayTest {
         member.logOnWithReset();
         do {
             member.sendOrder("11=" + member.nextSeqNum + " uses up the memory");
-        } while (!member.expectMessage("150=8").get(WexTags.REASON_CODE).equals("104"));
+            member.expectMessage("150=8");
+        } while (!exchange.getFixState("fix-1").hasExceededMemoryShare());
         member.sendOrder("35=G|11=replace|41=Z|55=ZETA");
         member.expectMessage("35=9");
     }
@@ -42,6 +42,21 @@ class RestrictedSessionReplayTest {
         member.send("35=F|11=cancel|41=replace");
 
         resumePartitionAndExpectCancel();
+    }
+
+    @Test
+    void shouldAnswerUnverifiableRatherThanUnknownOrLimitBeforeTheReplay() {
+        member.sendOrder("35=G|11=second|41=Z|55=ZETA");
+        member.expectMessage("35=9|5002=107");
+        member.sendOrder("11=Z|55=ZETA|97=Y");
+        member.expectMessage("150=8|5002=107");
+
+        replicas.forEach(SimulatedProcess::resume);
+        member.expectMessage("150=0");
+        exchange.runForMs(100);
+
+        member.sendOrder("11=new");
+        member.expectMessage("150=8|5002=104");
     }
 
     @Test

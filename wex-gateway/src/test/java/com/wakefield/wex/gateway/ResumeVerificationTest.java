@@ -4,10 +4,13 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.List;
@@ -21,8 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResumeVerificationTest {
     private static final int REPORTS_PER_BLOCK = 128;
 
+    /** A restarted replica loads a snapshot. */
+    private static final ClusterSettings SETTINGS = SettingsTable.replaceValue(
+            SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
+            "snapshot_interval_bytes",
+            "100000");
+
     @AutoClose
-    private final TestExchange exchange = new TestExchange();
+    private final TestExchange exchange = new TestExchange(2, SETTINGS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
 
     private final TestMember buyer = exchange.logIn(1);
 
@@ -58,20 +67,46 @@ class ResumeVerificationTest {
     }
 
     @Test
-    void shouldDeliverLaterReportsIfNoReplicaCanReadTheLastOne() {
-        enterOrders(buyer, Side.BUY, 1, REPORTS_PER_BLOCK, 1);
-        TestMember other = exchange.logIn(2);
-        // These evict the buyer's only block from the cache of the output log.
-        enterOrders(other, Side.BUY, 1, 20_000, 1);
+    void shouldResumeAtTheEndOfTheLastBlockWhileAllReadsAreStalled() {
+        TestMember seller = sealAndEvictBuyersBlock();
+        for (NodeConfig replica : exchange.getReplicas(0)) {
+            exchange.getProcess(replica).crash();
+            exchange.start(replica);
+            exchange.waitUntil(exchange.getNode(replica)::isReady);
+        }
         exchange.runForMs(1_000);
-        exchange.getReplicas(0).forEach(replica -> getDisk(replica).setFailingReads(name -> name.contains("output")));
+        exchange.getReplicas(0).forEach(replica -> getDisk(replica).setReadLatencyNs(SECONDS.toNanos(60)));
 
         buyer.getProcess().resetConnections(1);
-        enterOrders(other, Side.SELL, 20_001, 20_001, 1);
+        enterOrders(seller, Side.SELL, 20_001, 20_001, 1);
         exchange.runForMs(1_000);
 
         assertThat(buyer.getDisconnectCount()).isOne();
         assertThat(buyer.getReportTypes()).hasSize(REPORTS_PER_BLOCK + 1).endsWith(FILLED);
+    }
+
+    @Test
+    void shouldDeliverLaterReportsIfNoReplicaCanReadTheLastOne() {
+        TestMember seller = sealAndEvictBuyersBlock();
+        exchange.getReplicas(0).forEach(replica -> getDisk(replica).setFailingReads(name -> name.contains("output")));
+        buyer.getProcess().pause();
+        exchange.runForMs(60_000);
+        enterOrders(seller, Side.SELL, 20_001, 20_001, REPORTS_PER_BLOCK);
+
+        buyer.getProcess().resume();
+        exchange.runForMs(2_000);
+
+        assertThat(buyer.getDisconnectCount()).isOne();
+        assertThat(buyer.getReportTypes()).hasSize(2 * REPORTS_PER_BLOCK).endsWith(FILLED);
+    }
+
+    /** Returns another member, whose orders have evicted that block from the cache of the output log. */
+    private TestMember sealAndEvictBuyersBlock() {
+        enterOrders(buyer, Side.BUY, 1, REPORTS_PER_BLOCK, 1);
+        TestMember other = exchange.logIn(2);
+        enterOrders(other, Side.BUY, 1, 20_000, 1);
+        exchange.runForMs(1_000);
+        return other;
     }
 
     private void enterOrders(TestMember member, Side side, int firstOrderId, int lastOrderId, int quantity) {

@@ -29,6 +29,7 @@ final class PartitionState implements StateMachine {
     private static final int SNAPSHOT_VERSION = 4;
     private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
+    private static final int SEALED_REPORT_SNAPSHOT_VERSION = 4;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -143,6 +144,7 @@ final class PartitionState implements StateMachine {
         for (int session : sessions) {
             snapshot.writeInt(session);
             getReports(session).writeTo(snapshot);
+            getReports(session).writeLastSealedReport(snapshot);
         }
         openBlocks.writeTo(snapshot);
         auditTrail.writeTo(snapshot);
@@ -160,7 +162,11 @@ final class PartitionState implements StateMachine {
             sequencesByLinkId.put(snapshot.readLong(), snapshot.readLong());
         }
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
-            getReports(snapshot.readInt()).readFrom(snapshot);
+            SessionReports reports = getReports(snapshot.readInt());
+            reports.readFrom(snapshot);
+            if (version >= SEALED_REPORT_SNAPSHOT_VERSION) {
+                reports.readLastSealedReport(snapshot);
+            }
         }
         openBlocks.readFrom(snapshot);
         auditTrail.readFrom(snapshot);
@@ -222,6 +228,7 @@ final class PartitionState implements StateMachine {
             int session = report.session();
             if (openBlocks.addReport(session, report)) {
                 getReports(session).addSealedBlock(openBlocks.sealBlock(session, requireNonNull(output)));
+                getReports(session).setLastSealedReport(report);
             }
             ClockSteps.Step step = clockSteps.recordReport(report);
             if (listener != null) {

@@ -1,10 +1,14 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The index of one session's reports. Full blocks are in the output log, each linked to its predecessor. Memory holds
@@ -14,6 +18,10 @@ final class SessionReports {
     private static final int BLOCKS_PER_GROUP = 32;
 
     private final LongArrayList groupEndPositions = new LongArrayList();
+
+    /** A gateway verifies the report from which a stream resumes. For an up-to-date stream that must need no disk. */
+    private final byte[] lastSealedReport = new byte[ReportDecoder.BLOCK_LENGTH];
+
     private long sealedBlockCount;
     private long lastBlockPosition;
 
@@ -30,6 +38,22 @@ final class SessionReports {
         if (++sealedBlockCount % BLOCKS_PER_GROUP == 0) {
             groupEndPositions.addLong(position);
         }
+    }
+
+    void setLastSealedReport(ReportDecoder report) {
+        report.buffer().getBytes(report.offset(), lastSealedReport);
+    }
+
+    /** Returns a copy of the last report of the newest sealed block. Its fields are 0 if it is unknown. */
+    ReportDecoder copyLastSealedReport() {
+        UnsafeBuffer frameBuffer = Frame.allocate(new ReportEncoder());
+        frameBuffer.putBytes(Frame.HEADER_LENGTH, lastSealedReport);
+        return new Frame().wrap(frameBuffer, 0).decode(new ReportDecoder());
+    }
+
+    /** Returns whether {@code reportSequence} is the last of the newest sealed block. */
+    boolean endsSealedBlocks(long reportSequence) {
+        return Recoveries.getOrdinal(reportSequence) == sealedBlockCount * ReportBlock.CAPACITY;
     }
 
     /** Returns the sealed blocks from the one that holds {@code reportSequence} to the end of its group. */
@@ -49,6 +73,14 @@ final class SessionReports {
             output.writeLong(groupEndPositions.getLong(index));
         }
         output.writeLong(lastBlockPosition);
+    }
+
+    void writeLastSealedReport(DataOutput output) throws IOException {
+        output.write(lastSealedReport);
+    }
+
+    void readLastSealedReport(DataInput input) throws IOException {
+        input.readFully(lastSealedReport);
     }
 
     void readFrom(DataInput input) throws IOException {

@@ -76,7 +76,7 @@ final class RequestProcessor {
         if (!session.exceededMemoryShare && clOrdId.size() < state.getDay().maxClOrdIdCount()) {
             clOrdId.markUsed();
             key = clOrdId.createKey();
-        } else if (!Requests.isCancel(action)) {
+        } else if (!Requests.isCancel(action) && reason != FixReason.UNVERIFIABLE_RESEND.getCode()) {
             reason = FixReason.CL_ORD_ID_LIMIT.getCode();
         }
         switch (action) {

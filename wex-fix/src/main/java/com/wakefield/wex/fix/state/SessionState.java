@@ -109,6 +109,10 @@ public final class SessionState {
         return gracePeriodStartNs;
     }
 
+    public boolean hasExceededMemoryShare() {
+        return exceededMemoryShare;
+    }
+
     public boolean hasLostHistory() {
         return hasLostHistory;
     }
