@@ -26,7 +26,18 @@ A limit on a session's unanswered requests was tried at the sender, in the simul
 | 690 sent, with 5 ms more round trip | 18 | 139 | 67 |
 | 200 sent, with 5 ms more round trip | 200 | 132 | 73 |
 
-Left to try: a limit in the library that adapts to the round trip, and cheaper refusals.
+An adaptive limit was then tried there, as a prototype in the test's sender. It starts unlimited, halves at a `BUSY` once per round trip, and grows by one for 20 accepted orders.
+These figures follow the fix of [bug 370](370-burst-tail-accepted-late.md), without which the first two rows had 39 and 19 with no limit:
+
+| Orders accepted per ms | No limit | Adaptive |
+|---|---|---|
+| 690 sent | 0 | 156 |
+| 690 sent, with 5 ms more round trip | 0 | 170 |
+| 200 sent, with 5 ms more round trip | 200 | 200 |
+| 200 sent, in the 100 ms from a pause of 8 ms | 166 | 134 |
+
+It reaches the test's 145. But a `BUSY` does not say whether the gateway is saturated, so after one short pause the sender withheld 4,298 orders. It is not in the library.
+Left to try: a limit that recovers faster, and cheaper refusals.
 
 **Test.** `LinkStabilityTest` passes. `SaturatedGatewayTest.shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle` is an expected
 failure.

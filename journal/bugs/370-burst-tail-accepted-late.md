@@ -18,3 +18,4 @@ Applying the rule only to a backlog that is already 5 ms old left orders that we
 **Test.** `ArrivalEstimatorTest.shouldKeepTheAgeOfABurstThatRefillsTheReceiveBuffer`.
 
 **Cost.** New orders that directly follow a burst count as part of it. The session above got 3 to 17% `BUSY` instead of 4 to 10%, in three alternating runs at a quieter time.
+A simulated gateway that can handle 290 orders/ms accepts all of 250 as before, but 242 of 280 instead of all, and none of 690 instead of 39 ([bug 6](006-saturated-gateway.md)).
