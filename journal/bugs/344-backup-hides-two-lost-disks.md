@@ -15,6 +15,7 @@ Comparing only positions would not do: the record lags by 10 ms, and the third j
 **What remains.** Take replicas A, B and C, and an image of A's whole machine. In one run the set stops at the time of the image, and B loses its machine. That is one fault, so A and C must resume.
 In another, C stops then, A and B save an entry, B loses its machine, and A is restored from the image. All files are the same in both runs, so no rule among the replicas is right in both.
 The same holds for a backup that has every entry in the record, and so lacks only the last 10 ms, or half a second after a power loss. No acknowledgement waits for the record, since one stalled disk must not delay an order.
+A block-level restore under the same host name and path, on a host that has lost `D/started`, looks like an intact disk there ([bug 384](384-restore-without-records.md)).
 
 **Test.** `RecoveryTest.shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromABackup` and the five cases after it, and `RecoverPartitionIT.shouldResumeRestoredDataDirectoriesOnlyThroughARecoveryThatShowsTheLoss`.
 `shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromAnImageOfItsMachine` is an expected failure.

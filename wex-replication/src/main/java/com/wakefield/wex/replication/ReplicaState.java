@@ -63,6 +63,10 @@ final class ReplicaState implements AutoCloseable {
         outdated = storage.isOutdated();
         directoryId = DirectoryIds.readId(disk);
         recoveredDirectoryId = isNewDirectory ? directoryId : stored[2 + generations.length];
+        // Files that were copied to a machine without this day's records may be a backup of any age.
+        journalLost |= hasCopiedData()
+                && stored[4 + generations.length] > 0
+                && !storage.getStartRecord().hasStarted();
         long recordedEpoch =
                 storage.getExternalSavedEnd().getInitialEntry().end().lastEpoch();
         externalEpoch = Math.min(stored[4 + generations.length], recordedEpoch);

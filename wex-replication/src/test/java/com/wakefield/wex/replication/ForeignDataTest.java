@@ -12,7 +12,6 @@ import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
-import com.wakefield.wex.transport.DirectoryIds;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -218,7 +217,7 @@ class ForeignDataTest {
             replicaSet.saveInputs(9);
             replicaSet.finishBackgroundWork();
         }));
-        keepDirectoryIdOfLastReplica();
+        lastReplica.keepDirectoryId();
         replicas.forEach(TestReplica::start);
         replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
@@ -239,7 +238,7 @@ class ForeignDataTest {
             recordImages.add(lastReplica.getRecordDisk().createImage());
         }));
         lastReplica.getRecordDisk().restoreImage(recordImages.get(0));
-        keepDirectoryIdOfLastReplica();
+        lastReplica.keepDirectoryId();
 
         replicas.forEach(TestReplica::start);
         replicaSet.finishBackgroundWork();
@@ -384,15 +383,6 @@ class ForeignDataTest {
 
     private void installOnLastReplica(SimulatedDisk.Image image) {
         lastReplica.getDisk().restoreImage(image);
-    }
-
-    /** A restored image gets new file IDs, which a block-level clone does not. */
-    private void keepDirectoryIdOfLastReplica() {
-        long[] values = ValueFile.read(lastReplica.getDisk(), ReplicaState.FILE_NAME, 8);
-        values[5] = DirectoryIds.readId(lastReplica.getDisk());
-        try (ValueFile epochFile = new ValueFile(lastReplica.getDisk(), ReplicaState.FILE_NAME)) {
-            epochFile.write(values);
-        }
     }
 
     private void assertIntactReplicasStop(String expectedDifference) {

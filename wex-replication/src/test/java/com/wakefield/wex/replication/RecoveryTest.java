@@ -107,6 +107,7 @@ class RecoveryTest {
         assertNoPrimaryAtTwoColdStarts();
 
         holders.get(0).getDisk().restoreImage(volume);
+        holders.get(0).keepDirectoryId();
         replicas.forEach(TestReplica::start);
         replicaSet.assertConvergence();
     }
@@ -252,6 +253,38 @@ class RecoveryTest {
                         backup.getRecordDisk(), new DataIdentity(replicaSet.getDay(), TestReplicaSet.SET_NAME)))
                 .extracting(entry -> entry.end().position())
                 .containsExactly(backup.getReplica().getEndPosition());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldElectNoPrimaryIfABackupIsRestoredOnAMachineWithoutRecords(boolean losesAllMachines) {
+        replicaSet.finishBackgroundWork();
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        SimulatedDisk.Image completeImage = holders.get(0).getDisk().createImage();
+        for (TestReplica replica : losesAllMachines ? replicas : holders) {
+            replica.getDisk().restoreImage(images.get(replicas.indexOf(replica)));
+            replica.getRecordDisk().wipe();
+        }
+
+        assertNoPrimaryAtTwoColdStarts();
+
+        for (TestReplica holder : holders) {
+            holder.getDisk().restoreImage(completeImage);
+            holder.getDisk().delete(ReplicaState.FILE_NAME);
+        }
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldResumeWithIntactDirectoriesAfterAllRecordsAreLost() {
+        saveInputsOnTwoReplicasAndCrash();
+        replicas.forEach(replica -> replica.getRecordDisk().wipe());
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
     }
 
     @Test

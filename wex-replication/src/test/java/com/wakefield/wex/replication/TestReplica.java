@@ -5,10 +5,12 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.DirectoryIds;
 import com.wakefield.wex.transport.NodeIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +68,15 @@ final class TestReplica implements ReplicaListener {
         getRecordDisk().listFiles().stream()
                 .filter(name -> name.endsWith(SavedEndRecord.FILE_NAME))
                 .forEach(getRecordDisk()::delete);
+    }
+
+    /** A restored image gets new file IDs, which a remounted volume or a block-level clone does not. */
+    void keepDirectoryId() {
+        long[] values = ValueFile.read(getDisk(), ReplicaState.FILE_NAME, 8);
+        values[5] = DirectoryIds.readId(getDisk());
+        try (ValueFile epochFile = new ValueFile(getDisk(), ReplicaState.FILE_NAME)) {
+            epochFile.write(values);
+        }
     }
 
     SimulatedDisk getDataRoot() {
