@@ -51,5 +51,9 @@ first start after the upgrade.
 | After a FIX shard loses its journals, cancels wait for the replay of their partition | Bug 13 |
 | A login during an outage waits up to 500 ms for its gateway's disk | Bug 122 |
 | A backlog of cancels takes about three times as long, in simulation | Bug 21 |
+| After two data directories are restored from a backup, a set waits for the operator | Bug 344 |
+| A node's pause of a second or more lasts up to 0.5 s longer | Bugs 367 and 375 |
+| Feed links with a round trip above about 0.5 s do not carry current books steadily | Bugs 372 and 378 |
+| Orders that directly follow a large burst count as part of it, and more of them get `BUSY` | Bug 370 |
 
 [Each bug's entry](bugs/README.md) has its smaller costs.
