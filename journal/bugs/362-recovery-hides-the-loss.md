@@ -1,6 +1,6 @@
 # Bug 362: a recovery misses a loss whose epoch numbers were used again
 
-Status: open if the set had a second cold start after the restore. The operator can then confirm the right position. Fixed otherwise.
+Status: open if the set had a second cold start after the restore, where the operator can confirm the right position, or if all its replicas were rebuilt since. Fixed otherwise.
 
 **Found by.** An independent tester of the operator's tools.
 

@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** Only `halted.txt` named the lost entry. The publisher answered the command with position 0, since no replica had verified its checkpoint.
 
 **Fix.** The publisher answers with the entry of its own checkpoint. That does not locate the fork if the publisher is down, or if the entry's epoch is above every epoch of the journal, which then looks like a lagging one.
-So a halted host and the runbook tell the operator to ignore the other hosts' positions. The halted primary has every entry from before the loss that those have, since all three voted in the cold election.
+So a halted host names the time of its last cold start, and the operator ignores the higher position of a journal with later inputs ([bug 386](386-better-journal-after-halt.md)).
 
 **Test.** `RecoverPartitionIT.shouldKeepOnRequestWhatARestoredPartitionSavedBeforeALatePublisherHaltedIt` and `ForkPositionTest.shouldProposeTheEndOfTheBackupFromAConsumersEntryOnAHostThatHasMissedTheHalt`.
 

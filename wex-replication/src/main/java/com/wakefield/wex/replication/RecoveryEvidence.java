@@ -1,11 +1,15 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -45,6 +49,7 @@ public record RecoveryEvidence(
         long intactPosition = journal.getIntactPosition();
         List<Long> positions = new ArrayList<>(journal.savedPositions());
         positions.add(findSecondCopyPosition(journal));
+        listColdStarts(journal).forEach(start -> positions.add(start.savedPosition()));
         // Without a record, up to the whole epoch would be given up, although nothing suggests a later primary.
         if (!journal.hasSavedEndRecord() && !showsLaterEpoch(journal)) {
             positions.add(intactPosition);
@@ -86,6 +91,35 @@ public record RecoveryEvidence(
      * The set may have used the numbers of the lost epochs again, so that epoch's number is only an upper bound.
      */
     public List<ColdStart> listPossibleForks(JournalSummary journal) {
+        // A journal that has missed the halt has the same fork if it has continued after that cold start.
+        return Stream.concat(Stream.of(journal), journals.stream())
+                .flatMap(other -> Stream.of(listOwnForks(other))
+                        .filter(forks -> !forks.isEmpty() && hasColdStart(journal, other, forks.get(0))))
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** Returns the cold starts of {@code journal}, newest first. Only its peers have those before a rebuild. */
+    public List<ColdStart> listColdStarts(JournalSummary journal) {
+        Map<Long, ColdStart> startsByEpoch = new TreeMap<>(Comparator.reverseOrder());
+        Stream.concat(Stream.of(journal), journals.stream())
+                .flatMap(other -> other.coldStarts().stream().filter(start -> hasColdStart(journal, other, start)))
+                .forEach(start -> startsByEpoch.merge(
+                        start.epoch(), start, BinaryOperator.maxBy(Comparator.comparing(ColdStart::savedPosition))));
+        return List.copyOf(startsByEpoch.values());
+    }
+
+    /** Returns whether {@code journal} is {@code other}, or has the entry that follows {@code start} in it. */
+    private static boolean hasColdStart(JournalSummary journal, JournalSummary other, ColdStart start) {
+        JournalIndex index = other.intactEntries();
+        JournalEnd end = index.getEndAt(index.getEndOfEpoch(start.epoch() - 1).position() + 1);
+        return journal.equals(other)
+                || (end.lastEpoch() >= start.epoch()
+                        && new SavedEntry(end, index.getFirstChecksum(end.lastEpoch()))
+                                .hasEpochIn(journal.intactEntries()));
+    }
+
+    private List<ColdStart> listOwnForks(JournalSummary journal) {
         JournalIndex index = journal.intactEntries();
         long savedEpoch = index.getEndAt(Math.min(
                         journal.getIntactPosition(),
@@ -93,17 +127,17 @@ public record RecoveryEvidence(
                                 .max(Comparator.naturalOrder())
                                 .orElse(0L)))
                 .lastEpoch();
-        // Without a halt or a saved epoch that is at least as high, the journal may only be lagging.
+        // Without its own halt or a saved epoch that is at least as high, the journal may only be lagging.
         return Stream.concat(
-                        listLostEntries(),
-                        seenEntries.stream()
+                        journal.findLostEntry().stream(),
+                        listSavedEntries()
                                 .filter(entry -> entry.end().position() > 0
                                         && entry.end().lastEpoch() <= savedEpoch))
                 .filter(entry -> entry.getRecoveryNumber() == Recoveries.getRecoveryNumber(journal.getLastEpoch())
                         && !entry.hasEpochIn(index))
                 .map(entry -> index.getEndOfEpoch(entry.end().lastEpoch() - 1).position())
                 .min(Comparator.naturalOrder())
-                .map(maxPosition -> journal.coldStarts().stream()
+                .map(maxPosition -> listColdStarts(journal).stream()
                         .filter(start -> index.getEndOfEpoch(start.epoch() - 1).position() <= maxPosition)
                         .toList())
                 .orElse(List.of());
@@ -147,7 +181,7 @@ public record RecoveryEvidence(
                 .mapToLong(LostReport::timestampNs)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        return journal.coldStarts().stream()
+        return listColdStarts(journal).stream()
                 .filter(start -> start.timeNs() > lostReportNs)
                 .mapToLong(start ->
                         journal.intactEntries().getEndOfEpoch(start.epoch() - 1).position())

@@ -19,6 +19,7 @@ class ForkPositionTest {
     private final List<TestReplica> replicas = replicaSet.getReplicas();
     private long backupPosition;
     private SavedEntry seenEntry;
+    private SimulatedDisk.Image newerImage;
 
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 1", "0, 3", "1, 0", "1, 1", "3, 1", "1, 3"})
@@ -50,6 +51,34 @@ class ForkPositionTest {
     }
 
     @Test
+    void shouldProposeTheEndOfTheBackupForAReplicaThatWasRebuiltOrHasMissedTheHalt() {
+        runUntilHalt(3, () -> {
+            replicas.get(1).crash();
+            replicas.get(1).getDisk().wipe();
+            replicas.get(1).start();
+            replicaSet.finishBackgroundWork();
+        });
+        replicas.get(2).getDisk().delete(HaltMarker.FILE_NAME);
+
+        RecoveryEvidence evidence = readEvidence();
+
+        assertThat(evidence.journals()).extracting(evidence::findSavedPosition).containsOnly(backupPosition);
+    }
+
+    @Test
+    void shouldKeepANewerBackupThatTookNoPartInTheHaltedSet() {
+        runUntilHalt(1, () -> {});
+        replicas.get(1).getDisk().restoreImage(newerImage);
+
+        RecoveryEvidence evidence = readEvidence();
+
+        JournalSummary newerBackup = evidence.journals().get(1);
+        assertThat(evidence.findSavedPosition(newerBackup))
+                .isGreaterThan(backupPosition)
+                .isEqualTo(newerBackup.getIntactPosition());
+    }
+
+    @Test
     void shouldOfferTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch() {
         RecoveryEvidence evidence = runUntilHalt(2, replicaSet::restartAll);
 
@@ -75,6 +104,8 @@ class ForkPositionTest {
         backupPosition = replicaSet.waitForPrimary().getReplica().getEndPosition();
         List<SimulatedDisk.Image> images = replicaSet.createImages();
         replicaSet.restartAll();
+        saveAndRecordInputs();
+        newerImage = replicas.get(1).getDisk().createImage();
         handOver(lostHandoverCount);
         replicaSet.saveInputs(20);
         Replica<?> oldPrimary = replicaSet.waitForPrimary().getReplica();
@@ -92,6 +123,10 @@ class ForkPositionTest {
         primary.getProcess()
                 .execute(() -> primary.getReplica().verifySeenEntry(seenEntry.end(), seenEntry.epochChecksum()));
         replicas.forEach(replicaSet::waitForFailure);
+        return readEvidence();
+    }
+
+    private RecoveryEvidence readEvidence() {
         return new RecoveryEvidence(
                 replicas.stream()
                         .map(replica -> JournalSummary.read(replica.getDisk(), TestReplicaSet.LOG_SIZES))

@@ -94,7 +94,12 @@ record RecoveryReport(
         printLosses(output, findSource().getKey().name(), source);
         if ((source.findLostEntry().isPresent() || source.findLostReport().isPresent())
                 && journals.size() < ReplicaOptions.REPLICA_COUNT) {
-            output.println("Ignore the proposal of a host whose replica has not halted: it may not show this loss.");
+            getEvidence().listColdStarts(source).stream()
+                    .findFirst()
+                    .ifPresent(start ->
+                            output.println("Ignore a higher position of another host if its LAST_INPUT_TIME is after "
+                                    + Instant.EPOCH.plusNanos(start.timeNs())
+                                    + ": that journal was continued after this loss."));
         }
         listEarlierForks(source)
                 .forEach((position, time) -> output.println(
