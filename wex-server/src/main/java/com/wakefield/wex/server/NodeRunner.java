@@ -169,15 +169,21 @@ final class NodeRunner {
 
     private void serveUntilDayEnds(ManagedNode node, AdminService admin, BooleanSupplier isStopRequested) {
         PauseRefresher pauseRefresher = new PauseRefresher(loop, admin);
+        Runnable refreshTask = () -> {
+            if (!nodeConfig.kind().isReplicated() && pauseRefresher.refreshIfPaused()) {
+                // The loop reads its sockets before it runs the task that applies this version.
+                applyVersion(node, admin.getVersion());
+            }
+        };
+        // A pause can also begin within an iteration, before or during its poll.
+        platform.setDispatchListener(refreshTask);
         loop.runUntil(
                 () -> {
-                    if (!nodeConfig.kind().isReplicated() && pauseRefresher.refreshIfPaused()) {
-                        // The loop reads its sockets before it runs the task that applies this version.
-                        applyVersion(node, admin.getVersion());
-                    }
+                    refreshTask.run();
                     return isStopRequested.getAsBoolean() || hasEnded || hasNewGeneration;
                 },
                 spinNs);
+        platform.setDispatchListener(() -> {});
     }
 
     private void startServices(ManagedNode node, OperationRegistry registry, ArchiveLink archiveLink) {

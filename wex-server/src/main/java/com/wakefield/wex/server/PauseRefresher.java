@@ -33,12 +33,13 @@ final class PauseRefresher {
     }
 
     /**
-     * Call this between the loop's iterations. After a pause, it blocks until {@link AdminService#getVersion} is
-     * current or the timeout ends, and returns true.
+     * Call this between the loop's iterations, and before it handles a socket. After a pause, it blocks until
+     * {@link AdminService#getVersion} is current or the timeout ends, and returns true.
      */
     boolean refreshIfPaused() {
-        long pauseNs = loop.getNowNs() - lastIterationNs;
-        lastIterationNs = loop.getNowNs();
+        long nowNs = loop.getClock().getMonotonicNs();
+        long pauseNs = nowNs - lastIterationNs;
+        lastIterationNs = nowNs;
         if (pauseNs < MILLISECONDS.toNanos(MIN_PAUSE_MS)) {
             return false;
         }

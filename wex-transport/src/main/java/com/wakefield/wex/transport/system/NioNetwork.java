@@ -36,7 +36,9 @@ final class NioNetwork implements Network {
     private final ArrayDeque<Runnable> pacedTasks = new ArrayDeque<>();
     private final List<NioListener> listeners = new ArrayList<>();
     private final DescriptorBudget.Share outgoingDescriptors = DescriptorBudget.PROCESS.createShare();
+    private final Consumer<SelectionKey> dispatcher = this::dispatchKey;
 
+    private Runnable dispatchListener = () -> {};
     private ListenerObserver listenerObserver = ListenerObserver.NONE;
     private SendQueueReader sendQueueReader = SendQueueReader.PORTABLE;
 
@@ -102,7 +104,7 @@ final class NioNetwork implements Network {
         }
         try {
             if (timeoutNs <= TIMER_SLACK_NS || connectCount + taskCount > 0) {
-                return connectCount + taskCount + selector.selectNow(NioNetwork::dispatchKey);
+                return connectCount + taskCount + selector.selectNow(dispatcher);
             }
             return selectWithin(timeoutNs);
         } catch (IOException e) {
@@ -117,6 +119,10 @@ final class NioNetwork implements Network {
 
     void setSendQueueReader(SendQueueReader reader) {
         sendQueueReader = reader;
+    }
+
+    void setDispatchListener(Runnable listener) {
+        dispatchListener = listener;
     }
 
     void setListenerObserver(ListenerObserver observer) {
@@ -141,18 +147,19 @@ final class NioNetwork implements Network {
         }
     }
 
-    private static void dispatchKey(SelectionKey key) {
+    private void dispatchKey(SelectionKey key) {
+        dispatchListener.run();
         ((Runnable) key.attachment()).run();
     }
 
     private int selectWithin(long timeoutNs) throws IOException {
         long timeoutMs = (timeoutNs - 1) / NANOS_PER_MILLI + 1;
         if (timeoutMs * NANOS_PER_MILLI - timeoutNs <= TIMER_SLACK_NS) {
-            return selector.select(NioNetwork::dispatchKey, timeoutMs);
+            return selector.select(dispatcher, timeoutMs);
         }
         wakeUpTimer.schedule(timeoutNs - TIMER_SLACK_NS);
         try {
-            return selector.select(NioNetwork::dispatchKey, timeoutMs);
+            return selector.select(dispatcher, timeoutMs);
         } finally {
             wakeUpTimer.cancel();
         }

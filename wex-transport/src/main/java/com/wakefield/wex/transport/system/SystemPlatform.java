@@ -32,6 +32,11 @@ public final class SystemPlatform implements Platform {
         network = networkDecorator.apply(nioNetwork);
     }
 
+    /** Runs {@code listener} on the loop's thread before each ready socket is handled. It may close any socket. */
+    public void setDispatchListener(Runnable listener) {
+        nioNetwork.setDispatchListener(listener);
+    }
+
     /** Sets the observer of the listeners that open from now on. */
     public void setListenerObserver(ListenerObserver observer) {
         nioNetwork.setListenerObserver(observer);

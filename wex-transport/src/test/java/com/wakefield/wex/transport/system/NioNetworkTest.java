@@ -52,6 +52,19 @@ class NioNetworkTest {
     }
 
     @Test
+    void shouldNotReadASocketThatTheDispatchListenerHasClosed() {
+        Peer peer = connect(server.host(), ECHO);
+        pollUntil(() -> peer.hasReply);
+        peer.hasReply = false;
+
+        network.setDispatchListener(() -> serverPeers.get(0).connection.close());
+        peer.sendByte(ECHO);
+        pollUntil(peer.connection::isClosed);
+
+        assertThat(peer.hasReply).isFalse();
+    }
+
+    @Test
     void shouldReconnectToTheLastAddressWhileTheNameServerIsSilent() {
         lookupPermits.release();
         Peer first = connect("slow-host", ECHO);
