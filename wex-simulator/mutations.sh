@@ -319,7 +319,7 @@ test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown 
   'pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);' ''
 test=gateway.SlowNetworkTest#shouldNeitherRefuseOrdersNorElectBecauseOfDistance \
   define_mutation count-the-wire-as-waiting LinkProber \
-  '+ (isStarting() ? 0 : pathDelayNs)' ''
+  '+ getPathDelayNs()' ''
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
   define_mutation sequence-orders-in-a-stall InputReceiver \
   '|| refusesOrders' ''
