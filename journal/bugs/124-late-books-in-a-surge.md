@@ -100,11 +100,27 @@ The generator's pinning and warm-up are as in fbfc45e. Contention on the shared 
 
 ### A slow path was never marked
 
-Slow relays and links in simulation gave the same symptom every time. That was [bug 372](372-old-books-behind-a-slow-path.md), which is fixed. Whether it caused the cases
-above is not known: their records are gone, and the surge has not been repeated on such a machine. A backlog in the generator's thread also still fits them.
+Slow relays and links in simulation gave the same symptom every time. That was [bug 372](372-old-books-behind-a-slow-path.md), which is fixed. It was not the cause of the surge's cases:
+with that fix, three runs of 20 s on the dedicated machine had 152, 10 and 651 undecided ones, at a staleness p99 of 197 to 234 ms.
 
 What remains is the last hop. If the subscriber's own connection carries less than one image of its books in two seconds, or delays them that long without a silence, they are old and unmarked.
 With 1,000 deep books, a latency of 300 ms gave 5 to 7 s, and a last relay that ran for 0.1 ms in every 180 ms gave 3.9 s. Ten books stayed under 0.7 s in both.
 The relay gets the same pongs at the same times as from a slow reader, which is promised fewer books and for which `wex check` allows the time of an image. Marks would also use the
 credit that the books lack. Only the client could set them, from probes of its own, which would mark most books of every slow reader. That was not built.
 `SlowPathTest.shouldMarkBooksWhileTheSubscribersOwnLinkIsSlow` is an expected failure.
+
+### The generator's thread is the bottleneck
+
+A pinned, polling cluster on eight CPUs, with one publisher and two relays, reproduced the symptom in a surge of 2,500 subscribers: three undecided cases, each a healthy subscriber's first update of a book.
+The generator had three shared CPUs with the feed nodes, and sent about 110,000 of the requested 400,000 messages/s. No relay or publisher logged a lag. The healthy group's thread read 25,000 to 55,000 books/s in the
+first seconds, and 120,000 later. A second run added 20 equal subscribers on a thread of their own, at the same relays:
+
+| Subscribers on the thread | Staleness p50, ms | Maximum, ms | Catch-up, ms |
+|---|---|---|---|
+| 1,500 healthy | 866 | 3,189 | 1,927 |
+| 20 healthy | 148 | 531 | 284 |
+
+So there the books were late because the generator did not read them. A history records only gaps of over 50 ms between callbacks, not a backlog, so `wex check` blamed the feed: both runs violated `FEED_CATCH_UP`, and the second `FEED_STALE_MARK` too.
+First updates show it most, because `FEED_STALE_MARK` needs two seconds without any update of the book. That the dedicated machine had the same cause is an inference; its histories are gone.
+It is not fixed. More threads for a group, or a record of how long each socket was unread, are left to try. `SlowPathTest.shouldMarkBooksWhileTheSubscribersThreadIsSaturated` is an expected failure for the unmarked books;
+no test covers the check's wrong verdict.

@@ -18,6 +18,10 @@ the end of a pause. So `InputTime` states the path delay, and the wait never sta
 excuses that pause. The primary then gets the same bytes at the same time as on a link that is still slow, where it must accept the order. Dating the batch again just before
 the write would shorten that window from the rest of one iteration to one system call, but cannot close it. That was not built.
 
+**Seen again.** With the fix, one of three surges of 1.5 million messages/s on a dedicated 32-core virtual machine violated `QUEUE_LIMIT` for 15 orders. The generator's longest lag was 107 ms, and the longest gap
+between answers 142 ms. Its histories are gone, so this is not diagnosed. On loopback the generator records a send time after the write, so its own pause cannot cause that. A pause of a gateway before its write is
+hidden only up to the path delay. Three overloaded surges on eight CPUs had no such order.
+
 **Test.** In `OrderAgeTest`: `shouldRefuseAnOrderThatWaitedJustAfterItsLinkBecameFast`, `shouldRefuseAnOrderThatWaitedInAForwarderJustAfterItsLinkBecameFast` and
 `shouldAcceptAnOrderThatWasSentAtTheEndOfAPauseOfThePrimary`. `shouldRefuseAnOrderWhoseGatewayPausedBeforeItsWriteJustAfterItsLinkBecameFast` is an expected failure.
 

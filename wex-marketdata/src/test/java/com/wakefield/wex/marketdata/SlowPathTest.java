@@ -147,6 +147,17 @@ class SlowPathTest {
                 .isLessThan(MAX_UNMARKED_AGE_MS);
     }
 
+    /** Like a thread of {@code wex load} that has more subscribers than it can read. */
+    @Test
+    @ExpectedFailure(bug = 124, message = "the age of an unmarked book in ms")
+    void shouldMarkBooksWhileTheSubscribersThreadIsSaturated() {
+        subscriber.process.setReadCostNsPerByte(50_000);
+
+        assertThat(measureUnmarkedAgeMs(10_000, elapsedMs -> {}))
+                .as("the age of an unmarked book in ms")
+                .isLessThan(MAX_UNMARKED_AGE_MS);
+    }
+
     /** Raises the latency to 300 ms in steps that cause no silence. */
     private static IntConsumer createLatencyRamp(SimulatedLink link) {
         return elapsedMs -> link.setLatencyNs(MILLISECONDS.toNanos(Math.min(300, elapsedMs / 4)));
