@@ -392,9 +392,65 @@ What remained of bugs 284, 333 and 348 now has expected failures, under bugs 355
 - Without the operator's marker file, a repeated FIX order can still get a false busy (bug 13).
 - A member that was absent at `next-day` gets that day's reports only from an operator (bug 324, marked as fixed). That is the released contract.
 
-## A failing seed
+## Eighth review
 
-On ba67e7c, seed 66199 is the only one of seeds 1 to 100,000 that fails: "replica-0-0 recovered without the entries saved up to position 203".
-Its trace suggests a wrong check, not a loss. That replica resumed from a clean stop with an unsaved tail from position 36 to 203, which the next
-primary removed. `PartitionMonitor` requires such a replica's whole journal, where it should require the saved part. The check is unchanged, and
-this reading is not reviewed.
+This covers the changes to existing tests, checks and promises between 1d72a17 and 1d2a580. All verdicts are model-labelled, and come from reading the diffs, those of the
+production code included. No test or seed was run for it. One script confirmed that the search strings of all 138 planted bugs still occur in their classes.
+
+| Change | Verdict |
+|---|---|
+| `PartitionMonitor` lets a resumed replica lose its unsaved tail | As strict for saved entries; see [the seed](#seed-66199) |
+| `RandomScenario` starts its lasting faults only after the error of a stalled, failed sync | As strict. That error stops one more replica, and availability is promised only without one. The first recovery has its old timeout, and seeds without such a sync are unchanged |
+| Both upper bounds of a `QueueLimitTest` case add the primary's simulated wake-up time | Looser by 2 to 30 µs, with need: the order waits for that time too. The lower bounds and the answers are unchanged |
+| `NextDayDeliveryIT` repeats a rejected ITCH login, and asserts the event codes | As strict as the manual, which says to repeat it. It no longer requires the replay to end within 2 s |
+| Setups that restore a data directory also restore or delete its record in `D/started`, or keep its directory ID | As strict: the old setups needed bugs 344 and 384, and the assertions are unchanged. New cases of `RecoveryTest` and `RecoverPartitionIT` have the old setups |
+| A case of `ForeignDataTest` also deletes the copy's `saved-end` | As strict for its subject, a set in which nothing is recorded |
+| Two cases of `ReplicationScenarioTest` pause the backups before they crash them | As strict: the assertions are unchanged |
+| A case of `RecoverPartitionIT` no longer checks its first order's ID | Weaker, but other cases of that class check it. It has two more assertions |
+| The expected failure of bug 18 runs for 100 s instead of 20 s | Stricter |
+| Expected failures of bugs 13, 14, 122, 334, 341, 342, 344, 347, 355, 356 and 359 became passing tests | As strict. That of bug 13 now reads the session's restriction from the shard's state |
+| One planted bug has a new search string; helpers and mocks in other tests | As strict |
+| `guarantees.md` covers restored data directories and lagging relays | Stricter |
+| Cancel on disconnect waits for a new primary's first gateway | Weaker: the feeds show those orders meanwhile, and a second failover starts their grace period anew (bug 122) |
+| After a loss of the FIX journals, a resend can be 24 hours old | Weaker: a resent cancel of the previous day can run (bug 360) |
+| A feed link with a round trip above 0.5 s is not steadily current; a saturated gateway accepts fewer orders; a set that was restored, or moved without `D/started`, waits | Less available, as the recorded costs of bugs 372, 370, 344 and 384 |
+
+The arguments in [bugs](bugs/README.md) that no further fix exists:
+
+| Bug | Argument | Model-labelled verdict |
+|---|---|---|
+| 6 | A `BUSY` does not show saturation | A real attempt, not a proof. It reached the test's figure, so a limit that recovers faster is left to try |
+| 13 | Without the marker file, the nodes that are up have the same data | Holds if no running partition has seen the session. Login numbers that differ between journals are left to try for the rest |
+| 14, 62 | A cut from all nodes is not noticed within 5 ms | Holds for that cut. Copying marks in an overload and in the first 150 ms of an outage was rejected without an attempt, and is left to try |
+| 22 | A client cannot tell a late order from a retransmission | A trade-off, not a proof: the check could give no verdict instead of a clean one |
+| 122 | The replicas and the gateway without a copy receive the same bytes | Holds if no other partition was up. Asking one that was is left to try |
+| 124 | A relay cannot tell a slow link from a slow reader | Holds for the relay. Marks set by the client, and more threads or a record of the backlog in the generator, are left to try |
+| 334 | A bare mount point looks like a plain directory | Holds for an archive that outgrows the data disk. It does not cover past days whose copies would fit; keeping those is left to try |
+| 342 | An unsaved tail looks like a saved one whose other copy is old | Holds for the longest journal. The two other remaining cases have no argument |
+| 344, 356 | An image or clone of a whole machine, or a publisher's clone, has the same files | Hold. Bug 344's last 10 ms are a trade-off against waiting for the record |
+| 359 | A pause before the write looks like a slow link | Holds for the last system call. Dating the batch just before it is left to try, and would cover the pause in the expected failure |
+| 362 | Epoch, position and checksum do not locate the fork | Holds for those fields only. The entry's timestamp was not attempted, and is left to try |
+| 364 | No single last surviving number is right | Holds for that form of notice. Renumbering the kept reports, or a notice with a range, is left to try |
+| 365 | Each option breaks a released promise | A trade-off without an attempt. The journals keep the events |
+| 377 | Moving subscribers could overload a sibling | No attempt, and it does not cover the expected failure: a child that stays with its current parent moves no load. That is left to try |
+
+These defects are admitted in their files, and have no expected failure:
+
+- One surge violated `QUEUE_LIMIT` for 15 orders after the fix of bug 359. That is not diagnosed.
+- `wex check` blames the feed for the generator's own backlog (bug 124).
+- A client without a timestamp, or whose last report stays unreadable, still skips reused report numbers (bug 341, marked as fixed).
+- A recovery misses the fork if every replica was rebuilt since (bug 362), and can take the wrong one after a clock error (bug 374, marked as fixed).
+- A backup of the last 10 ms, or a block-level restore on a host without `D/started`, hides a loss (bug 344).
+- A cold start also waits if no record starts in the raw segments, or the candidate's data is copied or from an earlier release (bug 342).
+- The two weaker promises above (bugs 122 and 360), and an ITCH session older than the previous day that no publisher has completed (bug 355, marked as fixed).
+- A node that cannot poll accepts a revoked password, which is a documented limit (bugs 367 and 375), and one read can still precede the refresh (bug 387).
+
+The author of their entries measured that, with their fixes reverted on 9724db4, the tests of bugs 325 and 326 (one shared test), 330, 339, 340 and 346 fail.
+
+### Seed 66199
+
+On ba67e7c it was the only one of seeds 1 to 100,000 that failed: "replica-0-0 recovered without the entries saved up to position 203". The check was wrong. That replica resumed from a clean stop
+with an unsaved tail from position 36 to 203, which the next primary rightly removed, and `PartitionMonitor` required that length at every later change of role.
+
+It now requires the whole journal at the resumption, which is stricter, and afterwards each entry that the replica shared with the saved journal. An unreadable entry stays required.
+The author of the change measured that the seed passes with the new check on the same code, with the same trace up to the old failure.
