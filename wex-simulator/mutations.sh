@@ -38,7 +38,7 @@ test=ReplicationScenarioTest#shouldNeverRemoveASavedEntryWhileARestartedBackupRe
   'primary = candidate;' 'if (!storage.getSyncer().isIdle()) { return; }
    primary = candidate;
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
-   if (commitPosition < journal.getEndPosition()) { journal.truncate(commitPosition); storage.getSyncer().onJournalTruncated(); }'
+   if (commitPosition < journal.getEndPosition()) { storage.getSyncer().truncateJournal(commitPosition); }'
 test=ReplicationScenarioTest#shouldNotCountAnAcknowledgementFromAnEarlierEpochOfTheSamePrimary \
   define_mutation keep-acknowledgements-of-an-older-epoch PrimaryRole \
   'Arrays.fill(acknowledgedPositions, 0);' ''

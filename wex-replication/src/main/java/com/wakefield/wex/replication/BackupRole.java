@@ -214,8 +214,7 @@ final class BackupRole {
         }
         truncationGuard.prepareTruncation(peer, position);
         LOG.info("removing the unsaved entries from position {} to {}", position, journal.getEndPosition());
-        journal.truncate(position);
-        storage.getSyncer().onJournalTruncated();
+        storage.getSyncer().truncateJournal(position);
     }
 
     /** Voting and counting as a copy need only the journal. The state machine can take many seconds longer. */

@@ -122,11 +122,15 @@ public final class JournalSyncer implements AutoCloseable {
         }
     }
 
-    /** Call this after truncating the journal. This blocks on the disk. */
-    public void onJournalTruncated() {
-        syncedEnd = JournalEnd.EMPTY;
-        syncedPosition = getSyncedPosition();
+    /**
+     * Removes the entries from {@code position}. The record is lowered first, or a crash in between would leave a
+     * journal that counts as damaged. Requires {@link #isIdle}. This blocks on the disk.
+     */
+    public void truncateJournal(long position) {
+        syncedEnd = journal.getIndex().getEndAt(position);
+        syncedPosition = position;
         storeRecord();
+        journal.truncate(position);
     }
 
     @Override
