@@ -1,6 +1,6 @@
 # Bug 341: a FIX shard that returns late misses a rollback
 
-Status: fixed.
+Status: open for a native client that sends no timestamp; fixed for FIX shards and for a running client library.
 
 **Found by.** A review of the fix of bug 272.
 
@@ -15,9 +15,12 @@ compares it before it delivers any later one. A difference counts as a missing r
 A position from before a recovery is not compared, since the notice says what is void. Neither is one whose report stays unreadable through 32 replays.
 Otherwise an unmounted archive could block later reports that are readable. An up-to-date stream needs no disk read ([bug 380](380-stalled-archive-blocks-resume.md)).
 
-**Test.** `PartitionRollbackTest.shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown` and `ResumeVerificationTest`.
+**Test.** `PartitionRollbackTest.shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown` and `ResumeVerificationTest`, whose
+`shouldEndANewProcessWhoseStoredReportNumberWasUsedAgain` is an expected failure.
 
 **Cost.** 8 bytes in `ResumeStream` and for each stream in a FIX snapshot. Each resumed stream replays one report, so its first live report can wait for one more round trip.
 
-A client that sends no timestamp is compared by number only: a released library, or a new process until the first report after its stored `StreamPosition`.
+**Still open.** A client that sends no timestamp is compared by number only, and skips the reused numbers: a released library, or a new process until the first report after its stored `StreamPosition`.
+Its position is the same whether it has seen the lost report or the new one, so a gateway cannot tell. A timestamp in `StreamPosition` would cover programs that store it; that was not attempted.
+
 The recovery that follows voids the reused numbers ([bug 374](374-recovery-after-a-shards-halt.md)), unless the operator keeps them ([bug 364](364-notices-omit-lost-reports.md)).

@@ -7,11 +7,14 @@ import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,23 +42,8 @@ class ResumeVerificationTest {
     @ValueSource(ints = {1, 3})
     void shouldEndSessionsWhoseLastReportNumberWasUsedAgain(int fillCount) {
         TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION);
-        List<NodeConfig> replicas = exchange.getReplicas(0);
-        List<NodeConfig> nodes = Stream.concat(
-                        replicas.stream(), exchange.getConfig().getNodes(NodeKind.GATEWAY).stream())
-                .toList();
-        enterOrders(buyer, Side.BUY, 1, 1, 100);
-        exchange.runForMs(100);
-        List<SimulatedDisk.Image> images =
-                replicas.stream().map(replica -> getDisk(replica).createImage()).toList();
-        enterOrders(buyer, Side.BUY, 2, 2, 100);
-        exchange.runForMs(100);
         List<TestMember> lateMembers = List.of(buyer, dropCopy);
-        lateMembers.forEach(member -> member.getProcess().pause());
-        nodes.forEach(node -> exchange.getProcess(node).crash());
-        replicas.forEach(replica -> getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
-        nodes.forEach(exchange::start);
-        exchange.runForMs(3_000);
-        enterOrders(exchange.logIn(2), Side.SELL, 1, fillCount, 1);
+        reuseReportNumbers(lateMembers, fillCount);
 
         for (TestMember member : lateMembers) {
             member.getProcess().resume();
@@ -64,6 +52,22 @@ class ResumeVerificationTest {
             assertThat(member.getTerminationCause()).contains("report that does not exist");
             assertThat(member.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 341, message = "the termination cause of the new process")
+    void shouldEndANewProcessWhoseStoredReportNumberWasUsedAgain() {
+        reuseReportNumbers(List.of(buyer), 1);
+        List<StreamPosition> positions = buyer.getSession().getStreamPositions();
+        buyer.getProcess().crash();
+
+        TestMember nextRun = exchange.connect(exchange.createOptions(1, ReplayStart.START_OF_DAY, positions));
+        exchange.waitUntil(() -> nextRun.isTerminated() || nextRun.getSession().isCaughtUp());
+        exchange.runForMs(1_000);
+
+        assertThat(nextRun.getTerminationCause())
+                .as("the termination cause of the new process")
+                .contains("report that does not exist");
     }
 
     @Test
@@ -98,6 +102,26 @@ class ResumeVerificationTest {
 
         assertThat(buyer.getDisconnectCount()).isOne();
         assertThat(buyer.getReportTypes()).hasSize(2 * REPORTS_PER_BLOCK).endsWith(FILLED);
+    }
+
+    /** The buyer's report 2 is lost, and its first order fills while {@code lateMembers} are paused. */
+    private void reuseReportNumbers(List<TestMember> lateMembers, int fillCount) {
+        List<NodeConfig> replicas = exchange.getReplicas(0);
+        List<NodeConfig> nodes = Stream.concat(
+                        replicas.stream(), exchange.getConfig().getNodes(NodeKind.GATEWAY).stream())
+                .toList();
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        exchange.runForMs(100);
+        List<SimulatedDisk.Image> images =
+                replicas.stream().map(replica -> getDisk(replica).createImage()).toList();
+        enterOrders(buyer, Side.BUY, 2, 2, 100);
+        exchange.runForMs(100);
+        lateMembers.forEach(member -> member.getProcess().pause());
+        nodes.forEach(node -> exchange.getProcess(node).crash());
+        replicas.forEach(replica -> getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
+        nodes.forEach(exchange::start);
+        exchange.runForMs(3_000);
+        enterOrders(exchange.logIn(2), Side.SELL, 1, fillCount, 1);
     }
 
     /** Returns another member, whose orders have evicted that block from the cache of the output log. */
