@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A gateway dated a peer's copy of a held login from its arrival. The partition then took that login for a newer one with a stale number.
 
-**Fix.** A gateway probes each peer for the offset of its clock, as it does a primary, and says when it sent the copies. The offset is a lower bound, so a copy cannot seem newer than it is.
+**Fix.** A gateway probes each peer for the offset of its clock, as it does a primary, and says when it sent the copies. A stale login counts as newer only by the earliest time that this allows ([bug 389](389-login-copy-dated-early.md)).
 
 **Test.** `StaleLoginTest.shouldNotTakeAPeersDelayedCopyForALaterLogin`.
 

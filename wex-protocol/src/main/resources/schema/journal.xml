@@ -27,6 +27,8 @@
     <field name="openingLoginNumber" id="6" type="OptionalInt32" sinceVersion="3" description="As in ResumeStream."/>
     <field name="closedAgeMs" id="7" type="OptionalInt32" sinceVersion="3"
       description="If the login's connection has closed while the gateway held this input: the login's age, at least 1."/>
+    <field name="ageUncertaintyMs" id="8" type="OptionalInt32" sinceVersion="3"
+      description="How much older than closedAgeMs a copy from another gateway can be."/>
   </sbe:message>
 
   <sbe:message name="OrderInput" id="33">

@@ -124,7 +124,7 @@ final class GatewayPeers {
     }
 
     private final class QueryHandler implements ConnectionHandler {
-        /** When the peer sent the logins that follow, on this gateway's clock. */
+        /** The latest time at which the peer can have sent the logins that follow, on this gateway's clock. */
         private long sendTimeNs = Long.MAX_VALUE;
 
         @Override
@@ -205,10 +205,12 @@ final class GatewayPeers {
          */
         private void shareLogins(Connection connection) {
             if (!prober.isStarting()) {
-                connection
-                        .append(new InputTimeEncoder())
-                        .expectedArrivalNs(prober.computeArrivalNs(loop.getNowNs()) - prober.getPathDelayNs());
-                partitions.forEach(partition -> partition.getLogins().shareInputs(connection, lastShareNs));
+                // The estimate of the peer's clock is too low by at most a round trip.
+                long roundTripNs = prober.getEstimator().getBaseRoundTripNs();
+                long earliestSendTimeNs = prober.computeArrivalNs(loop.getNowNs()) - prober.getPathDelayNs();
+                connection.append(new InputTimeEncoder()).expectedArrivalNs(earliestSendTimeNs + roundTripNs);
+                partitions.forEach(
+                        partition -> partition.getLogins().shareInputs(connection, lastShareNs, roundTripNs));
                 lastShareNs = loop.getNowNs();
             }
         }

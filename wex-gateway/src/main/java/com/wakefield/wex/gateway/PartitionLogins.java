@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginInputs;
 import com.wakefield.wex.protocol.codec.HeldLoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
@@ -99,10 +100,14 @@ final class PartitionLogins {
     }
 
     /** Sends another gateway the unsaved logins that this one has accepted since {@code startNs}. */
-    void shareInputs(Connection peer, long startNs) {
+    void shareInputs(Connection peer, long startNs, long clockUncertaintyNs) {
         for (UnsavedInput input : unsavedInputs.values()) {
             if (input.acceptanceNs != NOT_SHARED && input.acceptanceNs >= startNs) {
-                DirectBuffer copy = copyWithAge(input);
+                UnsafeBuffer copy = new UnsafeBuffer(copyWithAge(input));
+                new LoginInputEncoder()
+                        .wrap(copy, Frame.HEADER_LENGTH)
+                        .ageUncertaintyMs(
+                                decodeInput(copy).ageUncertaintyMs() + (int) NANOSECONDS.toMillis(clockUncertaintyNs));
                 peer.append(new HeldLoginEncoder(), copy, 0, copy.capacity()).partition(partition.getIndex());
             }
         }

@@ -4,6 +4,7 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -161,6 +162,28 @@ class StaleLoginTest {
         exchange.runForMs(8_000);
 
         assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    /** The logins are closer together than the link's delay. The later one arrives second, and only as a copy. */
+    @Test
+    void shouldOrderLoginsByNumberWithinTheDelayOfASlowPeerLink() {
+        NodeConfig copyHolder = exchange.addGateway();
+        NodeConfig laterGateway = exchange.getGateway(0);
+        enterOrder(0).getConnection().close();
+        exchange.getLink(copyHolder, laterGateway).setLatencyNs(MILLISECONDS.toNanos(300));
+        exchange.pausePartition(0);
+        exchange.runForMs(3_000);
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, 3_000, 1);
+        exchange.getLink(laterGateway, exchange.getGateway(1)).setBlocked(true);
+        logInAndClose(OWNER_LOGIN_NUMBER + 2, 0, 0);
+        exchange.getProcess(laterGateway).crash();
+
+        exchange.getProcess(copyHolder).pause();
+        resumePartitions(1_000);
+        exchange.getProcess(copyHolder).resume();
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
     }
 
     private PlainMember enterOrder(int gracePeriodMs) {

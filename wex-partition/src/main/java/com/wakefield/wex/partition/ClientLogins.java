@@ -67,7 +67,7 @@ final class ClientLogins {
         return login.closedAgeMs() != 0
                 && (login.clientId() == NO_CLIENT_ID
                         || login.clientId() != getFirstLogin(session).clientId())
-                && computeLoginTimestampNs(login, timestampNs)
+                && computeLoginTimestampNs(login, timestampNs) - MILLISECONDS.toNanos(login.ageUncertaintyMs())
                         > (previous == null ? getLoginTimestampNs(session) : previous.timestampNs());
     }
 

@@ -39,6 +39,18 @@ class ClientLoginsTest {
     }
 
     @Test
+    void shouldNotKeepACopyThatMayBeOlderThanTheCurrentLogin() {
+        LoginInputDecoder copy = createLogin(2, 900);
+        new LoginInputEncoder()
+                .wrap(new UnsafeBuffer(copy.buffer()), copy.offset())
+                .ageUncertaintyMs(200);
+
+        logins.onStaleLogin(copy, MILLISECONDS.toNanos(2_000));
+
+        assertThat(logins.findStaleLogin(SESSION)).isNull();
+    }
+
+    @Test
     void shouldRestoreAStaleLoginFromASnapshot() throws IOException {
         logins.onStaleLogin(createLogin(2, 100), MILLISECONDS.toNanos(2_000));
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
