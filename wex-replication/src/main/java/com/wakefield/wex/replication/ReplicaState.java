@@ -64,9 +64,11 @@ final class ReplicaState implements AutoCloseable {
         directoryId = DirectoryIds.readId(disk);
         recoveredDirectoryId = isNewDirectory ? directoryId : stored[2 + generations.length];
         // Files that were copied to a machine without this day's records may be a backup of any age.
-        journalLost |= hasCopiedData()
-                && stored[4 + generations.length] > 0
-                && !storage.getStartRecord().hasStarted();
+        // The second release stored no ID. The first wrote neither saved-end nor a start record.
+        boolean mayBeBackup = isNewDirectory
+                ? stored[0] > 0 && storage.getSavedEndRecord().getPosition() > 0
+                : hasCopiedData() && stored[4 + generations.length] > 0;
+        journalLost |= mayBeBackup && !storage.getStartRecord().hasStarted();
         long recordedEpoch =
                 storage.getExternalSavedEnd().getInitialEntry().end().lastEpoch();
         externalEpoch = Math.min(stored[4 + generations.length], recordedEpoch);

@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.SegmentHeader;
+import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
@@ -275,6 +276,21 @@ class RecoveryTest {
         }
         replicas.forEach(TestReplica::start);
         replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldElectNoPrimaryIfABackupOfTheSecondReleaseIsRestoredOnAMachineWithoutRecords() {
+        replicaSet.finishBackgroundWork();
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        holders.get(0).getDisk().restoreImage(images.get(replicas.indexOf(holders.get(0))));
+        try (ValueFile epochFile = new ValueFile(holders.get(0).getDisk(), ReplicaState.FILE_NAME)) {
+            epochFile.write(1, 1, 1, 1);
+        }
+        holders.get(1).getDisk().wipe();
+        holders.forEach(holder -> holder.getRecordDisk().wipe());
+
+        assertNoPrimaryAtTwoColdStarts();
     }
 
     @Test
