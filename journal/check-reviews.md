@@ -394,7 +394,7 @@ What remained of bugs 284, 333 and 348 now has expected failures, under bugs 355
 
 ## Eighth review
 
-This covers the changes to existing tests, checks and promises between 1d72a17 and 1d2a580. All verdicts are model-labelled, and come from reading the diffs, those of the
+This covers the changes to existing tests, checks and promises between 1d72a17 and 9b39591. All verdicts are model-labelled, and come from reading the diffs, those of the
 production code included. No test or seed was run for it. One script confirmed that the search strings of all 138 planted bugs still occur in their classes.
 
 | Change | Verdict |
@@ -406,10 +406,10 @@ production code included. No test or seed was run for it. One script confirmed t
 | Setups that restore a data directory also restore or delete its record in `D/started`, or keep its directory ID | As strict: the old setups needed bugs 344 and 384, and the assertions are unchanged. New cases of `RecoveryTest` and `RecoverPartitionIT` have the old setups |
 | A case of `ForeignDataTest` also deletes the copy's `saved-end` | As strict for its subject, a set in which nothing is recorded |
 | Two cases of `ReplicationScenarioTest` pause the backups before they crash them | As strict: the assertions are unchanged |
-| A case of `RecoverPartitionIT` no longer checks its first order's ID | Weaker, but other cases of that class check it. It has two more assertions |
+| A case of `RecoverPartitionIT` no longer checks its first order's ID | Weaker, but a new case of that class checks it. It has two more assertions |
 | The expected failure of bug 18 runs for 100 s instead of 20 s | Stricter |
 | Expected failures of bugs 13, 14, 122, 334, 341, 342, 344, 347, 355, 356 and 359 became passing tests | As strict. That of bug 13 now reads the session's restriction from the shard's state |
-| One planted bug has a new search string; helpers and mocks in other tests | As strict |
+| One planted bug has a new search string, and one a new replacement; helpers and mocks in other tests | As strict |
 | `guarantees.md` covers restored data directories and lagging relays | Stricter |
 | Cancel on disconnect waits for a new primary's first gateway | Weaker: the feeds show those orders meanwhile, and a second failover starts their grace period anew (bug 122) |
 | After a loss of the FIX journals, a resend can be 24 hours old | Weaker: a resent cancel of the previous day can run (bug 360) |
@@ -426,6 +426,7 @@ The arguments in [bugs](bugs/README.md) that no further fix exists:
 | 122 | The replicas and the gateway without a copy receive the same bytes | Holds if no other partition was up. Asking one that was is left to try |
 | 124 | A relay cannot tell a slow link from a slow reader | Holds for the relay. Marks set by the client, and more threads or a record of the backlog in the generator, are left to try |
 | 334 | A bare mount point looks like a plain directory | Holds for an archive that outgrows the data disk. It does not cover past days whose copies would fit; keeping those is left to try |
+| 341 | A position without a timestamp is the same for both reports | Holds for a released library. A timestamp in `StreamPosition` was not attempted, and is left to try |
 | 342 | An unsaved tail looks like a saved one whose other copy is old | Holds for the longest journal. The two other remaining cases have no argument |
 | 344, 356 | An image or clone of a whole machine, or a publisher's clone, has the same files | Hold. Bug 344's last 10 ms are a trade-off against waiting for the record |
 | 359 | A pause before the write looks like a slow link | Holds for the last system call. Dating the batch just before it is left to try, and would cover the pause in the expected failure |
@@ -438,11 +439,12 @@ These defects are admitted in their files, and have no expected failure:
 
 - One surge violated `QUEUE_LIMIT` for 15 orders after the fix of bug 359. That is not diagnosed.
 - `wex check` blames the feed for the generator's own backlog (bug 124).
-- A client without a timestamp, or whose last report stays unreadable, still skips reused report numbers (bug 341, marked as fixed).
+- A stream whose last report stays unreadable still skips reused report numbers (bug 341).
 - A recovery misses the fork if every replica was rebuilt since (bug 362), and can take the wrong one after a clock error (bug 374, marked as fixed).
-- A backup of the last 10 ms, or a block-level restore on a host without `D/started`, hides a loss (bug 344).
+- A backup of the last 10 ms hides a loss, as does a block-level restore or a backup of the first release on a host without `D/started` (bugs 344 and 390).
 - A cold start also waits if no record starts in the raw segments, or the candidate's data is copied or from an earlier release (bug 342).
-- The two weaker promises above (bugs 122 and 360), and an ITCH session older than the previous day that no publisher has completed (bug 355, marked as fixed).
+- The two weaker promises above remain (bugs 122 and 360).
+- A publisher does not serve an older ITCH session whose directory it lacks, and three refusals of a session were not investigated (bug 355, marked as fixed).
 - A node that cannot poll accepts a revoked password, which is a documented limit (bugs 367 and 375), and one read can still precede the refresh (bug 387).
 
 The author of their entries measured that, with their fixes reverted on 9724db4, the tests of bugs 325 and 326 (one shared test), 330, 339, 340 and 346 fail.
