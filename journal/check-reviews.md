@@ -394,7 +394,7 @@ What remained of bugs 284, 333 and 348 now has expected failures, under bugs 355
 
 ## Eighth review
 
-This covers the changes to existing tests, checks and promises between 1d72a17 and 9b39591. All verdicts are model-labelled, and come from reading the diffs, those of the
+This covers the changes to existing tests, checks and promises between 1d72a17 and 3139a2a. All verdicts are model-labelled, and come from reading the diffs, those of the
 production code included. No test or seed was run for it. One script confirmed that the search strings of all 138 planted bugs still occur in their classes.
 
 | Change | Verdict |
