@@ -17,8 +17,12 @@ its runs in order. The p99 is infinite if over 1% of the requests were busy.
 | b2cd0c4 | 7.8, infinite, not recorded | 0.21, 1.93, 0.38 | 35, 124, 25 | 2, 33, 3 |
 | fbfc45e, 12 s | infinite, 7.5, 7.8 | 1.92, 0.06, 0.09 | 108, 24, 23 | 47, 4, 8 |
 | 6915104, 12 s | infinite, 7.0, not recorded | 1.67, 0.47, 0.77 | 55, 63, 64 | 12, 3, 4 |
+| fbfc45e | infinite, 14.5, 6.9 | 2.77, 0.67, 0.01 | 18, 26, 7 | 37, 28, 1 |
+| c9130e4 | 7.9, 8.1, infinite | 0.44, 0.67, 5.83 | 80, 142, 113 | 16, 4, 36 |
+| fbfc45e | infinite, 10.2, infinite | 4.71, 0.13, 1.63 | 31, 30, 65 | 32, 11, 44 |
+| 9b45613 | 14.1, infinite, 12.7 | 0.79, 27, 0.78 | 94, 119, 97 | 14, 106, 12 |
 
-The p99 shows no clear cost. On a quiet host, the commits from 1d0b409 on have more busy replies, mostly in the first three seconds. The cause is
+The p99 varies more with the host than with the commit; in the last pair, at a similar withheld time, it was 2 to 4 ms higher. On a quiet host, the commits from 1d0b409 on have more busy replies, mostly in the first three seconds. The cause is
 not diagnosed. These are known:
 
 - In runs of 12 s, c5a466a had gaps over 100 ms only together with a pause of the generator, and also with the generator of fbfc45e. That release has such gaps too, less often.
@@ -26,7 +30,8 @@ not diagnosed. These are known:
 - Bug 336, which caused needless busy replies, is fixed from b2cd0c4 on.
 
 The first run of 1d0b409 had late books, and the second of b2cd0c4 eight old books without a stale mark. The third of b2cd0c4 and two of 6915104 were
-inconclusive for that promise, which fbfc45e does not check (all bug 124). The others checked clean.
+inconclusive for that promise, which fbfc45e does not check (all bug 124). So were all six of c9130e4 and 9b45613, and the second of c9130e4 also had 15 late orders (bug 359).
+The others checked clean.
 
 That surge has no FIX load. Not measured are the extra journal entries of FIX drop copies, the merging of a drop copy's streams, and the longer
 first start after the upgrade.
@@ -54,6 +59,8 @@ first start after the upgrade.
 | After two data directories are restored from a backup, a set waits for the operator | Bug 344 |
 | A node's pause of a second or more lasts up to 0.5 s longer | Bugs 367 and 375 |
 | Feed links with a round trip above about 0.5 s do not carry current books steadily | Bugs 372 and 378 |
-| Orders that directly follow a large burst count as part of it, and more of them get `BUSY` | Bug 370 |
+| Orders that directly follow a large burst count as part of it, so a saturated gateway accepts fewer | Bug 370 |
+| A set that is moved without `D/started` waits for the operator | Bug 384 |
+| Cancel on disconnect waits until a gateway reaches a new primary | Bug 122 |
 
 [Each bug's entry](bugs/README.md) has its smaller costs.

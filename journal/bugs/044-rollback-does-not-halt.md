@@ -21,3 +21,6 @@ judges an older entry only if it knew of it before its election, or once its fir
 
 **Cost.** Four bytes in each acknowledgement to a gateway, and 20 in each heartbeat. A rollback is still found only once a node that saw the
 entries connects.
+
+Since the fix of [bug 344](344-backup-hides-two-lost-disks.md), the original reproduction reaches neither a halt nor a primary: its three restored directories elect none, and log why.
+With `D/started` restored too, it halts as before. `RollbackScenarioTest` has that setup.

@@ -25,7 +25,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
 | [21](021-flood-makes-others-busy.md) | open for FIX | One flooding session gives other members BUSY |
-| [22](022-lenient-checks.md) | fixed | Checks are weaker than the promises |
+| [22](022-lenient-checks.md) | open for a few late orders, which are counted but leave the result clean | Checks are weaker than the promises |
 | [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
 | [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |
 | [25](025-refused-edit-is-published.md) | fixed | A restart publishes a refused edit |
@@ -262,20 +262,20 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [331](331-reader-disconnects-during-wait.md) | fixed | A lagging native reader counts as complete once it disconnects |
 | [332](332-replay-fills-output-backlog.md) | fixed | A replay deposes the FIX primary if all nodes sync slowly |
 | [333](333-cold-election-adopts-a-copy.md) | fixed | A cold election adopts the journal of a copy of the cluster |
-| [334](334-archive-root-unmounted-at-first-use.md) | open | Segments move under an `archive_root` that is not mounted at its first use |
+| [334](334-archive-root-unmounted-at-first-use.md) | open for past days, and for a day that outgrows its share of the data disk | Segments move under an `archive_root` that is not mounted at its first use |
 | [335](335-removed-partition-failed-publisher.md) | fixed | A day with fewer partitions cuts off the reader of a failed publisher |
 | [336](336-full-read-ages-next-order.md) | fixed | After a read of exactly 4,096 bytes, the next order gets BUSY |
 | [337](337-member-setting-reaches-fix-link.md) | fixed | A member's new default cancels the orders of a connected FIX session |
 | [338](338-each-relay-lacks-another-partition.md) | fixed | A subscriber stays stale in one partition if each relay lacks another |
 | [339](339-paused-gateway-rejects-resume-position.md) | fixed | A gateway that was paused during `add-member` terminates a drop copy |
 | [340](340-paused-gateway-refuses-new-password.md) | fixed | A gateway that was paused during `rotate-credential` terminates a session |
-| [341](341-late-shard-misses-rollback.md) | open | A FIX shard that returns late misses a rollback |
-| [342](342-cold-start-waits-for-archive.md) | open | A cold start waits for one replica's unreadable archive |
+| [341](341-late-shard-misses-rollback.md) | open for a native client that sends no timestamp; fixed for FIX shards and for a running client library | A FIX shard that returns late misses a rollback |
+| [342](342-cold-start-waits-for-archive.md) | open if that replica's journal is the longest | A cold start waits for one replica's unreadable archive |
 | [343](343-cancel-held-on-ordinary-day.md) | fixed | A FIX cancel of an unknown order waits for an unrelated partition |
-| [344](344-backup-hides-two-lost-disks.md) | open | A restored backup hides the loss of two disks |
+| [344](344-backup-hides-two-lost-disks.md) | open for a backup that includes `D/started` | A restored backup hides the loss of two disks |
 | [345](345-copy-elected-beside-unsaved-tail.md) | fixed | A copy's journal is elected if a peer has an unsaved tail |
 | [346](346-first-release-day-reports.md) | fixed | `wex order reports` gives a false cause for a day of the first release |
-| [347](347-stale-login-in-an-outage.md) | open | A restarted client's login in an outage never sets its grace period |
+| [347](347-stale-login-in-an-outage.md) | fixed | A restarted client's login in an outage never sets its grace period |
 | [348](348-replace-refused-before-replay.md) | fixed | A cancel that names a replace from before the replay finds no order |
 | [349](349-restored-login-too-old.md) | fixed | A login from `held-logins` is dated too early |
 | [350](350-overtaken-command-misses-partition.md) | fixed | A command that `next-day` overtakes succeeds without an added partition |
@@ -283,8 +283,40 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [352](352-recovery-voids-fills-after-a-restore.md) | fixed | A recovery must void all that a restored partition has traded |
 | [353](353-login-retry-hides-lost-journal.md) | fixed | A failed connection hides the loss of a FIX shard's journals |
 | [354](354-relisted-after-end-of-day.md) | fixed | A symbol that is listed again after the end of the day gets its old last price |
-| [355](355-publisher-without-the-ended-day.md) | open | A publisher without the ended day's directory never serves its ITCH session |
-| [356](356-copy-without-its-own-id.md) | open | The directory ID does not reveal every copy of the cluster |
+| [355](355-publisher-without-the-ended-day.md) | fixed | A publisher without the ended day's directory never serves its ITCH session |
+| [356](356-copy-without-its-own-id.md) | open for a publisher's block-level clone, and for a clone of a replica's whole machine | The directory ID does not reveal every copy of the cluster |
 | [357](357-removed-partition-without-publishers.md) | fixed | Removing a partition whose publishers are down leaves its ITCH session without an end |
 | [358](358-owner-rejected-in-an-outage.md) | fixed | In an outage, a replaced host's login ends the session's owner |
-| [359](359-stale-path-delay.md) | open | An order is accepted after about 20 ms with a small `queuedUs` |
+| [359](359-stale-path-delay.md) | open for a pause of the gateway just before its write | An order is accepted after about 20 ms with a small `queuedUs` |
+| [360](360-resend-after-lost-journals.md) | fixed | After a halted shard's restart, a resend of that day gets a Reject |
+| [361](361-recovery-voids-the-backup.md) | fixed | After a restore and one more election, a recovery voids the backup too |
+| [362](362-recovery-hides-the-loss.md) | open if the set had a second cold start after the restore, where the operator can confirm the right position, or if all its replicas were rebuilt since | A recovery misses a loss whose epoch numbers were used again |
+| [363](363-side-cancel-in-mid-replay.md) | fixed | A mass cancel with a Side that finds no order in mid-replay waits for another partition |
+| [364](364-notices-omit-lost-reports.md) | open | A notice cannot name lost reports whose numbers a kept report has |
+| [365](365-repeat-removes-partition-without-publishers.md) | open | A repeated `next-day` removes a partition without ending its ITCH session |
+| [366](366-commands-retry-after-the-end.md) | fixed | Commands after the end of the day wait for their whole timeout |
+| [367](367-resumed-gateway-accepts-revoked-password.md) | fixed | A resumed gateway lets a revoked password trade |
+| [368](368-drop-copy-order-after-source-stops-serving.md) | fixed | A live drop copy gets a symbol's events out of order after its source has stopped serving |
+| [370](370-burst-tail-accepted-late.md) | fixed | The tail of a large burst is accepted late with a small `queuedUs` |
+| [371](371-host-without-halt-marker.md) | fixed | A host that has missed a halt proposes a position past the loss |
+| [372](372-old-books-behind-a-slow-path.md) | fixed | Books behind a slow relay or link are old without a stale mark |
+| [373](373-probe-reply-inflates-cancel-batches.md) | fixed | A probe's reply makes a gateway forward all held cancels at once |
+| [374](374-recovery-after-a-shards-halt.md) | fixed | After a FIX shard has halted a restored partition, the recovery hides the lost reports |
+| [375](375-resumed-feed-node-has-old-passwords.md) | fixed | A resumed publisher or relay authenticates with old passwords |
+| [376](376-clean-stop-beside-a-recovering-peer.md) | fixed | One cut link and two clean restarts stop a partition |
+| [377](377-return-to-a-lagging-parent.md) | open for the choice of the parent | A relay that returns to a lagging parent serves frozen books |
+| [378](378-publisher-beside-a-delayed-backup.md) | fixed | A publisher beside a delayed backup stays current with old books |
+| [379](379-delayed-login-copy.md) | fixed | A delayed copy of an earlier login replaces the last login's grace period |
+| [380](380-stalled-archive-blocks-resume.md) | fixed | A stalled archive withholds the live reports of a session that resumes |
+| [381](381-restricted-session-before-replay.md) | fixed | A session past its limits gets "unknown order" before the replay |
+| [382](382-resumed-node-retries-late.md) | fixed | After a pause of 10 s or more, a gateway still accepts a revoked password |
+| [383](383-old-feed-password-after-a-long-pause.md) | fixed | After a long pause, a publisher or relay still accepts a revoked password |
+| [384](384-restore-without-records.md) | fixed | A backup on a machine without `D/started` hides a loss |
+| [385](385-rebuilt-replica-lacks-cold-starts.md) | fixed | A replica that was rebuilt after a restore hides the fork |
+| [386](386-better-journal-after-halt.md) | fixed | After a halt, a recovery disregards a better journal |
+| [387](387-one-read-before-the-refresh.md) | fixed | A resumed node can read a revoked session's requests once |
+| [388](388-crash-inside-a-truncation.md) | fixed | A crash inside a truncation makes the journal count as damaged |
+| [389](389-login-copy-dated-early.md) | fixed | Over a slow link, the last login's copy is dated too early and discarded |
+| [390](390-earlier-release-backup.md) | fixed | A backup from before the upgrade hides a loss |
+| [391](391-replay-behind-stalled-read.md) | open | Stalled reads of other sessions withhold reports that are in memory |
+| [392](392-login-copy-dated-late.md) | open | Over a slow link, an earlier login's copy is dated too late and replaces the last login |

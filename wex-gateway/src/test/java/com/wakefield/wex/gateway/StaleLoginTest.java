@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -184,6 +185,34 @@ class StaleLoginTest {
         exchange.runForMs(8_000);
 
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    /** The earlier login arrives first, as a copy whose latest possible time is after the later login. */
+    @Test
+    @ExpectedFailure(bug = 392, message = "the reports after a login without a grace period")
+    void shouldApplyTheHigherNumberAfterACopyFromASlowPeerLink() {
+        NodeConfig copyHolder = exchange.addGateway();
+        NodeConfig earlierGateway = exchange.getGateway(0);
+        NodeConfig laterGateway = exchange.getGateway(1);
+        enterOrder(0).getConnection().close();
+        exchange.getLink(earlierGateway, copyHolder).setLatencyNs(MILLISECONDS.toNanos(300));
+        exchange.getLink(earlierGateway, laterGateway).setLatencyNs(MILLISECONDS.toNanos(300));
+        exchange.pausePartition(0);
+        exchange.runForMs(3_000);
+        exchange.getLink(laterGateway, copyHolder).setBlocked(true);
+        logInAndClose(OWNER_LOGIN_NUMBER + 1, 3_000, 0);
+        logInAndClose(OWNER_LOGIN_NUMBER + 2, 0, 1);
+        exchange.runForMs(500);
+        exchange.getProcess(earlierGateway).crash();
+
+        exchange.getProcess(laterGateway).pause();
+        resumePartitions(1_000);
+        exchange.getProcess(laterGateway).resume();
+        exchange.runForMs(8_000);
+
+        assertThat(dropCopy.getReportTypes())
+                .as("the reports after a login without a grace period")
+                .containsExactly(ACCEPTED);
     }
 
     private PlainMember enterOrder(int gracePeriodMs) {

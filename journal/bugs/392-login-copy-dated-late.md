@@ -1,0 +1,16 @@
+# Bug 392: over a slow link, an earlier login's copy is dated too late and replaces the last login
+
+Status: open.
+
+**Found by.** An independent tester of the fix of [bug 389](389-login-copy-dated-early.md), which caused it.
+
+**Symptom.** During an outage, two clients logged in 80 ms apart at different gateways. The first gateway's links to its peers took 300 ms, and it then failed. Its login reached the
+partition first, as a copy from a peer that had no copy of the second. The partition applied the first client's grace period, although the second had the higher number.
+
+**Cause.** `ClientLogins` stores the latest possible time of the current login. `LoginFilter` compares the next login with that time, and takes the copy for its successor.
+
+**Attempts.** None. Storing both bounds, and discarding a higher number only by the current login's earliest time, is left to try. The fix of bug 389 stays, since that bug needs fewer faults.
+
+**Test.** `StaleLoginTest.shouldApplyTheHigherNumberAfterACopyFromASlowPeerLink`, an expected failure. With links of 1 ms its assertion holds.
+
+**Cost.** None.
