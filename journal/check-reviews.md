@@ -456,3 +456,12 @@ with an unsaved tail from position 36 to 203, which the next primary rightly rem
 
 It now requires the whole journal at the resumption, which is stricter, and afterwards each entry that the replica shared with the saved journal. An unreadable entry stays required.
 The author of the change measured that the seed passes with the new check on the same code, with the same trace up to the old failure.
+
+## Two failing seeds
+
+On 9b45613, two of seeds 1 to 100,000 fail. The readings below come from their traces, are model-labelled, and are not reviewed. No check was changed for them.
+
+| Seed | Failure | Reading |
+|---|---|---|
+| 28680 | "OrderKey[session=4, orderId=141] was answered with BUSY and took effect" | [Bug 14](bugs/014-refused-id-on-new-connection.md). Two processes of one session both waited to log in during failovers, with the same unanswered order. One got a gateway's `BUSY` for it. The other superseded it 16 ms later, without that mark, and its copy was accepted. The order took effect once |
+| 33154 | "no progress: partition 0 accepts no order of native-1" | [Bug 4](bugs/004-restart-with-one-replica-down.md). A repair's sync had failed on one replica, which stopped at that file's next sync 5 s later. By then a lasting cut separated the other two, so the set had two failures |

@@ -14,3 +14,6 @@ sources, unlike switching, also finishes when every disk is slow. A member that 
 **Test.** `ReportSourceTest.shouldReplayFromAnotherReplicaWhenReadsStallOrFail`.
 
 **Cost.** That session's reports arrive up to three times meanwhile.
+
+Since the fix of [bug 334](334-archive-root-unmounted-at-first-use.md), the reproduction with an archive waits in vain for the local segment to disappear: its plain `archive_root` is unconfirmed, so a copy stays.
+With `wex-archive-unconfirmed` deleted after the start, and nothing else changed, all nine of its replays continued.
