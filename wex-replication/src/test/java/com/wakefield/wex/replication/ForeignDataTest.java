@@ -125,8 +125,9 @@ class ForeignDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition(boolean restoresOldDisk) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition(
+            boolean restoresOldDisk, boolean restoresMachine) {
         SimulatedDisk.Image image = replicas.get(0).getDisk().createImage();
         replicaSet.saveInputs(2);
         lastReplica.crash();
@@ -134,7 +135,9 @@ class ForeignDataTest {
         replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
         replicas.get(0).getDisk().wipe();
-        if (restoresOldDisk) {
+        if (restoresMachine) {
+            replicas.get(0).restoreMachine(image);
+        } else if (restoresOldDisk) {
             replicas.get(0).getDisk().restoreImage(image);
         }
         replicas.get(1)
