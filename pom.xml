@@ -5,7 +5,7 @@
 
   <groupId>com.wakefield.wex</groupId>
   <artifactId>wex-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>The trading core of the Wakefield Equities Exchange.</description>
 
@@ -17,25 +17,27 @@
   </licenses>
 
   <modules>
-    <module>wex-protocol</module>
-    <module>wex-transport</module>
-    <module>wex-config</module>
-    <module>wex-test-support</module>
-    <module>wex-admin</module>
-    <module>wex-checker</module>
-    <module>wex-matching</module>
-    <module>wex-replication</module>
-    <module>wex-partition</module>
-    <module>wex-client</module>
-    <module>wex-gateway</module>
-    <module>wex-marketdata</module>
-    <module>wex-fix</module>
-    <module>wex-server</module>
-    <module>wex-cli</module>
-    <module>wex-examples</module>
-    <module>wex-simulator</module>
-    <module>wex-system-tests</module>
-    <module>wex-benchmarks</module>
+    <module>libraries/protocol</module>
+    <module>libraries/transport</module>
+    <module>libraries/config</module>
+    <module>libraries/admin</module>
+    <module>libraries/client</module>
+    <module>libraries/matching</module>
+    <module>libraries/replication</module>
+    <module>nodes/gateway</module>
+    <module>nodes/partition</module>
+    <module>nodes/fix</module>
+    <module>nodes/marketdata</module>
+    <module>nodes/server</module>
+    <module>nodes/launcher</module>
+    <module>cli</module>
+    <module>examples</module>
+    <module>testing/test-support</module>
+    <module>testing/checker</module>
+    <module>testing/load</module>
+    <module>testing/simulator</module>
+    <module>testing/system-tests</module>
+    <module>testing/benchmarks</module>
   </modules>
 
   <properties>
@@ -308,11 +310,11 @@
       </build>
     </profile>
 
-    <!-- Builds wex-cli/target/wex-VERSION.tar.gz, which includes a Maven repository with the client library. -->
+    <!-- Builds cli/target/wex-VERSION.tar.gz, which includes a Maven repository with the client library. -->
     <profile>
       <id>release</id>
       <properties>
-        <wex.archive>${maven.multiModuleProjectDirectory}/wex-cli/target/wex-${project.version}.tar.gz</wex.archive>
+        <wex.archive>${maven.multiModuleProjectDirectory}/cli/target/wex-${project.version}.tar.gz</wex.archive>
         <maven.source.skip>${client.repository.skip}</maven.source.skip>
         <maven.javadoc.skip>${client.repository.skip}</maven.javadoc.skip>
       </properties>

@@ -33,7 +33,7 @@ Findings:
 3. A false alarm: the simulator's `BUSY` invariant assumed positive request IDs.
 4. Another: on SIGTERM, Jazzer closed the target while the fuzzing thread still used it. The two are now synchronized.
 
-After the fixes, `wex-simulator/fuzz` found nothing more:
+After the fixes, `testing/simulator/fuzz` found nothing more:
 
 | Target | Executions | Seconds |
 |---|---|---|

@@ -8,7 +8,7 @@ none is fixed: six simulator seeds, one of 239 chaos runs, and power loss on eve
 
 ## Simulator
 
-`wex-simulator/simulate --seed S --count N --threads 8`, with at most 4,200 seeds a process, which took about 50 s.
+`testing/simulator/simulate --seed S --count N --threads 8`, with at most 4,200 seeds a process, which took about 50 s.
 
 | Commit | Seeds | Feed failover limit | Failed |
 |---|---|---|---|

@@ -1,0 +1,102 @@
+package com.wakefield.wex.cli.admin;
+
+import com.wakefield.wex.cli.output.Timestamps;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.CsvWriter;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.Liquidity;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's rows of trades.csv. Trades are not stored as such, so this runs a matcher on the journal. */
+final class PartitionTrades implements ReportListener {
+    private static final String HEADER = "time,match_id,symbol,symbol_sequence,price,quantity,aggressor_side,"
+            + "buy_member,buy_session,buy_order_id,buy_exchange_order_id,"
+            + "sell_member,sell_session,sell_order_id,sell_exchange_order_id";
+
+    private record Party(int session, long orderId, long exchangeOrderId) {}
+
+    private final CsvWriter csv;
+    private final ClusterConfig config;
+    private final NodeConfig replica;
+    private final Int2ObjectHashMap<String> memberCells = new Int2ObjectHashMap<>();
+    private @Nullable Party firstParty;
+    private long lastTimestampNs;
+    private String timeCell = "";
+
+    PartitionTrades(Path file, ClusterConfig config, NodeConfig replica) {
+        this.csv = new CsvWriter(file, replica.partition() == 0 ? List.of(HEADER.split(",")) : List.of());
+        this.config = config;
+        this.replica = replica;
+        config.removedSessions().forEach((session, member) -> memberCells.put(session, CsvWriter.formatText(member)));
+        config.accounts()
+                .forEach(account -> memberCells.put(account.session(), CsvWriter.formatText(account.member())));
+    }
+
+    void exportTrades(PartitionStatus status, Duration timeout) {
+        long rowCount;
+        try (csv;
+                MatchingEngine engine = new MatchingEngine(this)) {
+            RemoteJournal.readEntries(
+                    config,
+                    replica,
+                    status.position(),
+                    timeout,
+                    entry -> engine.onEntry(entry, (timestampNs, input) -> {}));
+            rowCount = csv.commit();
+        }
+        if (rowCount != status.countTrades()) {
+            throw new IllegalStateException("the journal of " + replica.name() + " yields " + rowCount
+                    + " trades, but its matcher has counted " + status.countTrades());
+        }
+    }
+
+    /** The two fills of a trade are consecutive. */
+    @Override
+    public void onReport(ReportDecoder report) {
+        if (report.reportType() != ReportType.FILLED) {
+            return;
+        }
+        Party party = new Party(report.session(), report.orderId(), report.exchangeOrderId());
+        if (firstParty == null) {
+            firstParty = party;
+            return;
+        }
+        boolean isBuy = report.side() == Side.BUY;
+        addTime(report.timestampNs());
+        csv.addNumber(report.matchId());
+        csv.addSymbol(report.symbol());
+        csv.addNumber(report.symbolSequence());
+        csv.addOptionalPrice(report.price());
+        csv.addNumber(report.quantity());
+        csv.addSide(isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL);
+        addParty(isBuy ? party : firstParty);
+        addParty(isBuy ? firstParty : party);
+        csv.endRow();
+        firstParty = null;
+    }
+
+    private void addTime(long timestampNs) {
+        if (timestampNs != lastTimestampNs) {
+            lastTimestampNs = timestampNs;
+            timeCell = Timestamps.format(timestampNs);
+        }
+        csv.addCell(timeCell);
+    }
+
+    private void addParty(Party party) {
+        csv.addCell(memberCells.getOrDefault(party.session, ""));
+        csv.addNumber(party.session);
+        csv.addNumber(party.orderId);
+        csv.addNumber(party.exchangeOrderId);
+    }
+}

@@ -1,0 +1,62 @@
+package com.wakefield.wex.cli.cluster;
+
+import com.wakefield.wex.cli.output.TextTable;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.HostsFile;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.launcher.ClusterOptions;
+import com.wakefield.wex.launcher.DirectoryOption;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code wex cluster plan}. */
+@Command(
+        name = "plan",
+        sortOptions = false,
+        description = {
+            "Writes the files of a cluster on many machines, and prints each host's nodes.",
+            "Replicas of one partition never share a host. Replicas and gateways get their own hosts if there are enough."
+        })
+final class PlanCommand implements Runnable {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "One host a line; at least three.")
+    private Path hostsFile;
+
+    @Option(
+            names = "--subscribers",
+            paramLabel = "N",
+            description = "Chooses --relays and feed_interval_ms for N feed subscribers on small machines.")
+    private @Nullable Integer subscriberCount;
+
+    @Mixin
+    private DirectoryOption directoryOption;
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Override
+    public void run() {
+        List<String> hosts = HostsFile.read(hostsFile);
+        ClusterDirectory directory =
+                clusterOptions.createDistributedCluster(directoryOption.getPath(), hosts, subscriberCount);
+        TextTable table = new TextTable("HOST", "NODES");
+        for (String host : hosts) {
+            List<String> names = directory.clusterFile().getHostNodes(host).stream()
+                    .map(NodeConfig::name)
+                    .toList();
+            table.addRow(host, String.join(" ", names));
+        }
+        table.print(spec.commandLine().getOut());
+        spec.commandLine()
+                .getErr()
+                .println("copy " + directory.path() + " to each host and run there: wex node --dir D --host HOST");
+    }
+}

@@ -1,0 +1,194 @@
+package com.wakefield.wex.cli.maintenance;
+
+import com.wakefield.wex.admin.SeenEntry;
+import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.launcher.DetachedNodes;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.server.PidFile;
+import com.wakefield.wex.transport.Node.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code wex admin recover-partition}. */
+@Command(
+        name = "recover-partition",
+        description = {
+            "Shows what the journals of a halted partition hold, and with --confirm resumes from one of them.",
+            "Acknowledged orders and reported fills after its last entry that is known to be saved are lost. Members get a notice, and"
+                    + " all their open orders in the partition are canceled. Run it on each host of the partition's"
+                    + " replicas, with the same --confirm."
+        })
+public final class RecoverPartitionCommand extends AdminSubcommand {
+    @Option(names = "--partition", required = true, paramLabel = "P", description = "The halted partition.")
+    private int partition;
+
+    @Option(
+            names = "--confirm",
+            paramLabel = "NUMBER:NODE:POSITION",
+            description = "Resumes from the journal of NODE. Without this option the command changes nothing.")
+    private @Nullable String confirmation;
+
+    @Option(names = "--data-root", paramLabel = "DIR", description = "As given to 'wex node'.")
+    private @Nullable Path dataRoot;
+
+    @Mixin
+    private StartTimeoutOption startTimeout;
+
+    @Override
+    protected void runCommand(AdminClient client) throws IOException, InterruptedException {
+        List<NodeConfig> replicas = findPartitionNodes(NodeKind.REPLICA);
+        if (replicas.isEmpty()) {
+            throw new IllegalArgumentException("the cluster has no partition " + partition);
+        }
+        client.requireLocalDay();
+        List<NodeConfig> primaries = new NodeControl(client).findNodes(replicas, state -> state.role() == Role.PRIMARY);
+        ReplicaDirectories directories = findLocalDirectories(replicas);
+        RecoveryPlan plan = confirmation == null
+                ? null
+                : RecoveryPlan.parse(confirmation, directories.identity().day().tradingDay());
+        if (plan != null && directories.hasApplied(plan)) {
+            directories.finishReplacements(plan);
+            printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
+            startPartition(client, replicas, directories);
+        } else if (!primaries.isEmpty()) {
+            throw new IllegalStateException(
+                    "partition " + partition + " is not halted: its primary is " + NodeConfig.formatNames(primaries));
+        } else if (plan == null) {
+            printReport(client, directories);
+        } else if (replicas.stream().noneMatch(replica -> replica.name().equals(plan.sourceName()))) {
+            throw new IllegalArgumentException(plan.sourceName() + " is not a replica of partition " + partition);
+        } else {
+            applyPlan(client, directories, plan);
+            startPartition(client, replicas, directories);
+        }
+    }
+
+    private List<NodeConfig> findPartitionNodes(NodeKind kind) {
+        return openLocalDirectory().getNodes().stream()
+                .filter(node -> node.kind() == kind && (!kind.hasPartition() || node.partition() == partition))
+                .toList();
+    }
+
+    private ReplicaDirectories findLocalDirectories(List<NodeConfig> replicas) {
+        Path root = dataRoot == null ? openLocalDirectory().getDataRoot() : dataRoot;
+        boolean isSingleHost =
+                replicas.stream().map(NodeConfig::host).distinct().count() == 1;
+        List<NodeConfig> localReplicas = replicas.stream()
+                .filter(replica -> isSingleHost || Files.isDirectory(root.resolve(replica.name())))
+                .toList();
+        if (localReplicas.isEmpty()) {
+            throw new IllegalArgumentException(root + " has no data directory of " + NodeConfig.formatNames(replicas)
+                    + "; run the command on their hosts, with the --data-root of 'wex node'");
+        }
+        return new ReplicaDirectories(
+                root,
+                localReplicas,
+                new DataIdentity(openLocalDirectory().readDay(), ClusterConfig.formatPartitionName(partition)));
+    }
+
+    private RecoveryReport createReport(AdminClient client, ReplicaDirectories directories) {
+        List<NodeConfig> consumers = Stream.of(NodeKind.GATEWAY, NodeKind.PUBLISHER)
+                .flatMap(kind -> findPartitionNodes(kind).stream())
+                .toList();
+        return new RecoveryReport(
+                directories.readJournals(),
+                client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)),
+                directories.readRecordedEntries(openLocalDirectory()),
+                directories.readLastRecovery(openLocalDirectory()));
+    }
+
+    /** The journals may have lost an earlier recovery, whose numbers members have seen. */
+    private int findUsedRecoveryNumber(ReplicaDirectories directories) {
+        int servedNumber = directories.readLastRecovery(openLocalDirectory()).number();
+        return Math.max(servedNumber, directories.findHighestRecoveryNumber());
+    }
+
+    private void printReport(AdminClient client, ReplicaDirectories directories) {
+        Optional<RecoveryPlan> interruptedPlan = directories.findInterruptedPlan();
+        if (interruptedPlan.isPresent()) {
+            getOutput()
+                    .println("A recovery was interrupted. To finish it, repeat the command with --confirm "
+                            + interruptedPlan.get());
+            return;
+        }
+        RecoveryReport report = createReport(client, directories);
+        RecoveryPlan plan = report.proposePlan(findUsedRecoveryNumber(directories));
+        // Another host may be on another day.
+        String daySuffix = directories.replicas().equals(findPartitionNodes(NodeKind.REPLICA))
+                ? ""
+                : ":" + directories.identity().day().tradingDay();
+        report.print(getOutput());
+        getOutput()
+                .println("Nothing was changed. To accept that loss and cancel every open order of partition "
+                        + partition + ", repeat the command with --confirm " + plan + daySuffix);
+    }
+
+    private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
+        new DetachedNodes(openLocalDirectory(), directories.replicas()).stopNodes();
+        List<PidFile> locks = new ArrayList<>();
+        try {
+            // The locks keep a supervisor from starting a replica meanwhile.
+            for (NodeConfig replica : directories.replicas()) {
+                locks.add(PidFile.acquire(openLocalDirectory().getPidFile(replica), "node name " + replica.name()));
+            }
+            if (!directories.findInterruptedPlan().equals(Optional.of(plan))) {
+                createReport(client, directories).requireMatch(plan, findUsedRecoveryNumber(directories));
+            }
+            String commandText = "recover-partition --partition " + partition + " --confirm " + plan;
+            directories.applyPlan(
+                    plan,
+                    ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText),
+                    openLocalDirectory().clusterFile().archiveRoot().isPresent());
+        } finally {
+            CloseHelper.closeAll(locks);
+        }
+        for (NodeConfig replica : directories.replicas()) {
+            printProgress("kept the old data in " + directories.getKeptDirectory(replica, plan.recoveryNumber()));
+        }
+    }
+
+    private void startPartition(AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories)
+            throws InterruptedException {
+        boolean isLocalCluster = dataRoot == null
+                && directories.replicas().equals(replicas)
+                && replicas.stream().allMatch(NodeConfig::isOnLoopback);
+        if (!isLocalCluster) {
+            printProgress("once each of their hosts has the same --confirm, start " + NodeConfig.formatNames(replicas));
+            return;
+        }
+        startLocalNodes(NodeKind.REPLICA);
+        startLocalNodes(NodeKind.PUBLISHER);
+        printProgress("partition " + partition + " has resumed");
+        // A gateway is ready only when every partition has a primary.
+        List<NodeConfig> allReplicas = openLocalDirectory().getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.REPLICA)
+                .toList();
+        List<NodeConfig> primaries =
+                new NodeControl(client).findNodes(allReplicas, state -> state.role() == Role.PRIMARY);
+        if (primaries.size() * replicas.size() >= allReplicas.size()) {
+            startLocalNodes(NodeKind.GATEWAY);
+        } else {
+            printProgress("other partitions have no primary; recover those that need it, then run 'wex cluster start'");
+        }
+    }
+
+    private void startLocalNodes(NodeKind kind) throws InterruptedException {
+        new DetachedNodes(openLocalDirectory(), findPartitionNodes(kind)).startNodes(startTimeout.getTimeout());
+    }
+}

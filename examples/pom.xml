@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.wakefield.wex</groupId>
+    <artifactId>wex-parent</artifactId>
+    <version>0.4.0</version>
+  </parent>
+
+  <artifactId>wex-examples</artifactId>
+  <description>Complete programs that use the client library. Not shipped.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

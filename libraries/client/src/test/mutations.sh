@@ -1,0 +1,46 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Sessions and retries
+test=gateway.GatewayRefusalTest#shouldNotResendARepeatOfAnIdWhoseRefusalWasNeverSaved \
+  define_mutation resend-an-id-that-got-busy RetryQueue \
+  '&& repeats.refused' '&& false'
+
+# Client library
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-old-orders StaleOrders \
+  'getCreationNs() - minCreationNs < 0' 'getCreationNs() == Long.MIN_VALUE'
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-canceled-orders StaleOrders \
+  'canceledOrderIds.add(request.firstOrderId());' ''
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-orders-of-a-mass-canceled-symbol StaleOrders \
+  '|| canceledSymbols.contains(request.symbol())' ''
+test=gateway.ClientLibraryTest#shouldWithdrawAnOrderThatIsCanceledJustBeforeTheLogin \
+  define_mutation send-orders-before-a-mass-cancel-of-all StaleOrders \
+  '|| canceledSymbols.contains(Symbols.ALL)' ''
+test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
+  define_mutation send-the-replace-of-a-canceled-order StaleOrders \
+  ': request.firstOrderId();' ': request.orderId();'
+test=gateway.ClientLibraryTest#shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld \
+  define_mutation resend-a-stale-order-as-new RetryQueue \
+  'encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());' ''
+test=gateway.ClientLibraryTest#shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld \
+  define_mutation withdraw-an-order-that-was-sent RetryQueue \
+  'isStale && request.requestId() >= firstUnsentRequestId' 'isStale'
+test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
+  define_mutation cancel-without-the-highest-sent-id RetryQueue \
+  'encoder.highestSentOrderId(stored.getHighestOrderId());' ''
+test=gateway.ClientLibraryTest#shouldAcceptAnOrderThatFollowsACancelWhileBothAwaitTheLogin \
+  define_mutation resend-a-cancel-with-a-later-highest-id RetryQueue \
+  'highestSentOrderId(stored.getHighestOrderId())' 'highestSentOrderId(highestOrderId)'
+test=gateway.ClientLibraryTest#shouldMassCancelInAPartitionWhoseMarkIsUnknown \
+  define_mutation mass-cancel-without-its-login RetryQueue \
+  'encoder.firstLoginNumber(-massCancel.firstLoginNumber);' ''
+test=gateway.ClientLibraryTest#shouldNotCancelLaterOrdersWhenTheLibraryResendsAMassCancel \
+  define_mutation resend-a-mass-cancel-with-a-later-login RetryQueue \
+  'massCancel.firstLoginNumber == 0' 'true'
+
+# Market data
+define_mutation never-resubscribe FeedClient \
+  'subscriptions.values().forEach(FeedClient.this::requestImage);' \
+  'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'

@@ -1,0 +1,58 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Sessions and retries
+define_mutation no-login-fence RequestQueue \
+  '|| !session.isCurrentLogin(request.loginNumber)' ''
+define_mutation no-order-id-deduplication RequestQueue \
+  'session.highestOrderId = request.orderId;' ''
+
+# Cancels and limits
+define_mutation cancel-keeps-the-mark RequestQueue \
+  'session.raiseMark(request.highestSentOrderId);
+        if (isDuplicate) {
+            reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
+        } else' 'if (isDuplicate) { reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE); } else'
+test=matching.CancelFinalityTest#shouldNotRaiseTheMarkToTheTargetOfACancel \
+  define_mutation cancel-raises-the-mark-to-its-target RequestQueue \
+  'matcher.cancelOrder(session, request);' \
+  'session.raiseMark(request.firstOrderId); matcher.cancelOrder(session, request);'
+test=matching.CancelFinalityTest#shouldUseUpTheIdsUpToThatOfAMassCancel \
+  define_mutation mass-cancel-keeps-the-mark RequestQueue \
+  'session.raiseMark(request.orderId);' ''
+test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId \
+  define_mutation expired-order-keeps-the-mark RequestQueue \
+  'session.highestOrderId = request.orderId;' \
+  'if (!request.isExpired) { session.highestOrderId = request.orderId; }'
+test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId \
+  define_mutation busy-for-an-expired-duplicate RequestQueue \
+  'if (!hasNewOrderId(session, request)) {' 'if (!hasNewOrderId(session, request) && !request.isExpired) {'
+define_mutation match-expired-orders RequestQueue \
+  'request.isExpired' 'false'
+define_mutation mass-cancel-needs-a-new-id RequestQueue \
+  'request.firstLoginNumber == 0 &&' ''
+define_mutation retried-mass-cancel-reaches-later-orders LoginHistory \
+  'index == marks.size() ? currentMark' 'true ? currentMark'
+define_mutation trade-with-covered-orders Matcher \
+  '|| state.hasCoveredOrders()' ''
+test=matching.CancelFinalityTest#shouldNotTradeWithOrdersThatAKillSwitchHasYetToRemove \
+  define_mutation trade-after-a-kill-switch MassCancelQueue \
+  'massCancels.add(massCancel);' \
+  'massCancels.add(massCancel); if (massCancel.orderId == 0) { return; }'
+test=matching.CancelFinalityTest#shouldAnswerBusyWithoutAnyEffectIfTooManyCoveredOrdersAreInTheWay \
+  define_mutation remove-covered-orders-without-a-limit Matcher \
+  'preview.coveredCount > maxCount ||' ''
+define_mutation replace-a-covered-order Matcher \
+  'if (removeIfCovered(request, handle))' 'if (false)'
+test=matching.CancelFinalityTest#shouldShareTheStepsEquallyBetweenSessions \
+  define_mutation finish-the-oldest-mass-cancel-first MassCanceler \
+  'isRoundRobin = state.rules.hasImmediateMassCancels();' 'isRoundRobin = state.cancelingSessions.size() == 1;'
+define_mutation sweep-without-a-limit Matcher \
+  'visitedCount == state.rules.maxSweepOrders()' 'false'
+define_mutation never-charge-sweeps RequestQueue \
+  'sweepMeter.chargeSession(session);' ''
+define_mutation lose-the-sweep-debt-in-a-snapshot SnapshotCodec \
+  'session.sweepDebt.read(input);' 'new SweepDebt(1).read(input);'
+define_mutation no-sweep-debt-of-the-partition SweepMeter \
+  'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
+define_mutation no-total-order-limit MarketState \
+  '- orderIndex.getOrderCount();' ';'

@@ -1,0 +1,86 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- The conflated feed, from a publisher or relay; see docs/market-data.md. Message types 100 to 138. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="6" version="4" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <types>
+    <enum name="SubscribeRejectReason" encodingType="uint8">
+      <validValue name="UNKNOWN_SYMBOL">1</validValue>
+      <validValue name="SUBSCRIPTION_LIMIT">2</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="FeedStatus" id="100" description="From the server, on connection and on every change.">
+    <field name="tradingDay" id="1" type="int32" description="YYYYMMDD."/>
+    <field name="ready" id="2" type="BooleanType" description="Whether the server has all of its upstream."/>
+    <field name="localOutage" id="3" type="BooleanType" sinceVersion="1" description="Another relay lacks less: move now."/>
+    <field name="missingLength" id="4" type="OptionalUint8" sinceVersion="3"
+      description="This many bytes of the payload are a bitmap of the partitions that the server lacks; 0 if unknown.
+        The rest is a bitmap of the partitions that the client uses, if the move depends on them."/>
+  </sbe:message>
+
+  <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">
+    <field name="intervalMs" id="1" type="uint16" description="Each book is sent at most once per interval."/>
+    <field name="depth" id="2" type="uint8" description="Levels per side: 1 or 10."/>
+    <field name="formatVersion" id="3" type="OptionalUint8" sinceVersion="1"
+      description="The newest book format that the client knows; 0 means 1."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeBook" id="102" description="Requests an image, then updates. May be repeated.">
+    <field name="symbol" id="1" type="int64" description="0 selects every symbol that is not yet subscribed."/>
+    <field name="minSequence" id="2" type="int64" description="Books with a lower symbol sequence are withheld."/>
+  </sbe:message>
+
+  <sbe:message name="UnsubscribeBook" id="103">
+    <field name="symbol" id="1" type="int64" description="0 selects every symbol."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeRejected" id="104">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="reason" id="2" type="SubscribeRejectReason"/>
+  </sbe:message>
+
+  <sbe:message name="BookUpdate" id="105" description="The payload is an image; see BookCodec.java.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="changedSinceNs" id="2" type="int64" description="The oldest event in this update; 0 if unknown."/>
+    <field name="stale" id="3" type="BooleanType" description="The symbol's upstream is lost."/>
+  </sbe:message>
+
+  <sbe:message name="FeedPing" id="106" description="From either end. The other answers with FeedPong.">
+    <field name="position" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="FeedPong" id="107" description="From a client, it returns credit for earlier updates.">
+    <field name="position" id="1" type="int64" description="Copied from the FeedPing."/>
+  </sbe:message>
+
+  <!-- The remaining messages are for the link between a relay and its parent. Type 108 is retired. -->
+
+  <sbe:message name="OpenRelayLink" id="109" description="A relay's first message, instead of OpenFeed."/>
+
+  <sbe:message name="SymbolList" id="110" description="From the parent. The payload is int64 symbols that it serves.">
+    <field name="complete" id="1" type="BooleanType" description="Whether all symbols listed so far were sent."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeTopic" id="111" description="From the child. Requests an image, then differences.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64" description="Books with a lower symbol sequence are withheld."/>
+    <field name="topicId" id="3" type="int32" description="Identifies the symbol in BookDifferences."/>
+    <field name="depth" id="4" type="uint8" description="Levels per side: 1 or 10. 0 ends the subscription."/>
+  </sbe:message>
+
+  <sbe:message name="BookDifferences" id="112" description="From the parent; see DifferenceBatch.java.">
+    <field name="checksum" id="1" type="int32" description="CRC-32C of the rest of the message."/>
+    <field name="bookCount" id="2" type="uint8"/>
+  </sbe:message>
+
+  <sbe:message name="BookAgeProbe" id="113" sinceVersion="3" description="From a relay, as its heartbeat.">
+    <field name="timeNs" id="1" type="int64" description="On the relay's monotonic clock."/>
+  </sbe:message>
+
+  <sbe:message name="BookAgeReply" id="114" sinceVersion="3"
+    description="From the parent, after all changes that it had when a BookAgeProbe arrived. Not every probe gets one.">
+    <field name="timeNs" id="1" type="int64" description="That of the probe, less the age of the parent's own books."/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,118 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Journal inputs. The payload of a journal entry is a sequence of these frames. Message types 30 to 49 and 140 to 169. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="3" version="4" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <types>
+    <type name="OperatorName" primitiveType="char" length="32" characterEncoding="UTF-8"/>
+  </types>
+
+  <sbe:message name="StartDayInput" id="30" description="The first input of a journal.">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="maxOpenOrdersPerSession" id="2" type="int32"/>
+    <field name="rulesVersion" id="3" type="uint16"/>
+    <field name="partition" id="4" type="uint16"/>
+    <field name="utcOffsetSeconds" id="5" type="OptionalInt32" sinceVersion="2" description="See UtcOffsets.java."/>
+    <field name="transitionNs" id="6" type="OptionalInt64" sinceVersion="2"/>
+    <field name="nextUtcOffsetSeconds" id="7" type="OptionalInt32" sinceVersion="2"/>
+  </sbe:message>
+
+  <sbe:message name="LoginInput" id="32" description="Fences lower login numbers. No effect unless it is the highest.">
+    <field name="loginToken" id="1" type="int64" description="Distinguishes logins with equal numbers."/>
+    <field name="session" id="2" type="int32"/>
+    <field name="loginNumber" id="3" type="int32"/>
+    <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
+    <field name="clientId" id="5" type="OptionalInt64" sinceVersion="3" description="As in Login."/>
+    <field name="openingLoginNumber" id="6" type="OptionalInt32" sinceVersion="3" description="As in ResumeStream."/>
+    <field name="closedAgeMs" id="7" type="OptionalInt32" sinceVersion="3"
+      description="If the login's connection has closed while the gateway held this input: the login's age, at least 1."/>
+    <field name="ageUncertaintyMs" id="8" type="OptionalInt32" sinceVersion="3"
+      description="How much older than closedAgeMs a copy from another gateway can be."/>
+  </sbe:message>
+
+  <sbe:message name="OrderInput" id="33">
+    <field name="request" id="1" type="Request"/>
+    <field name="knownDuplicate" id="2" type="BooleanType" description="orderId did not increase on its connection."/>
+    <field name="queuedUs" id="3" type="uint16"/>
+    <field name="session" id="4" type="int32"/>
+    <field name="loginNumber" id="5" type="int32"/>
+    <field name="highestSentOrderId" id="6" type="OptionalInt64" sinceVersion="2" description="As in OrderRequest."/>
+    <field name="firstLoginNumber" id="7" type="OptionalInt32" sinceVersion="2" description="As in OrderRequest."/>
+    <field name="expired" id="8" type="BooleanType" sinceVersion="2" description="An enter or replace waited too long."/>
+  </sbe:message>
+
+  <sbe:message name="ContinueInput" id="34" description="Runs one step of an unfinished mass cancel."/>
+
+  <sbe:message name="LinkProgressInput" id="35" description="Follows inputs of one gateway. The matcher ignores it.">
+    <field name="linkId" id="1" type="int64"/>
+    <field name="linkSequence" id="2" type="int64" description="Of the last input before this one."/>
+  </sbe:message>
+
+  <sbe:message name="SymbolRulesInput" id="36" description="Adds a symbol unless it is listed, and sets its collar.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="referencePrice" id="2" type="int32" description="Ignored if the symbol is listed."/>
+    <field name="collarBasisPoints" id="3" type="uint16" description="0 for no collar."/>
+  </sbe:message>
+
+  <sbe:message name="SessionRulesInput" id="37" description="Sets a trading session's member and order limits.">
+    <field name="memberId" id="1" type="int64"/>
+    <field name="maxOrderNotional" id="2" type="int64" description="In units of $0.0001; 0 for no limit."/>
+    <field name="maxOrderQuantity" id="3" type="int32" description="0 for no limit."/>
+    <field name="session" id="4" type="int32"/>
+    <field name="selfTradePrevention" id="5" type="SelfTradePrevention" description="For orders that choose none."/>
+  </sbe:message>
+
+  <sbe:message name="MarketHoursInput" id="38" description="Opens the market, or closes it and expires all orders.">
+    <field name="open" id="1" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="HaltInput" id="39" description="Halts or resumes. No effect if the symbol is not listed.">
+    <field name="symbol" id="1" type="int64" description="0 for the market."/>
+    <field name="halted" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="KillSwitchInput" id="40" description="Blocks a member and cancels its orders, or unblocks it.">
+    <field name="memberId" id="1" type="int64"/>
+    <field name="blocked" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="DisconnectInput" id="41" description="Cancels a session's orders, unless it has logged in again.">
+    <field name="session" id="1" type="int32"/>
+    <field name="loginNumber" id="2" type="int32" description="The login whose grace period has ended."/>
+  </sbe:message>
+
+  <sbe:message name="AuditInput" id="42" description="Follows a command's inputs. The payload is its UTF-8 text.">
+    <field name="commandId" id="1" type="int64"/>
+    <field name="operatorName" id="2" type="OperatorName"/>
+  </sbe:message>
+
+  <sbe:message name="RecoveryInput" id="43" description="Saved entries may be lost: renumbers, notifies and cancels.">
+    <field name="recoveryNumber" id="1" type="uint16" description="No effect unless it is the highest so far."/>
+  </sbe:message>
+
+  <sbe:message name="PartitionRulesInput" id="44" description="Sets the rules and limits of the inputs that follow.">
+    <field name="maxOpenOrdersPerSession" id="1" type="int32"/>
+    <field name="maxOpenOrders" id="2" type="int32"/>
+    <field name="maxSweepOrders" id="3" type="int32"/>
+    <field name="rulesVersion" id="4" type="uint16" description="Never lower than before."/>
+  </sbe:message>
+
+  <sbe:message name="PackedOrdersInput" id="45" description="The payload is OrderInputs; see PackedOrders.java."/>
+
+  <sbe:message name="MarkInput" id="46" sinceVersion="3" description="Uses up the order IDs that a gateway has refused.">
+    <field name="highestOrderId" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+    <field name="loginNumber" id="3" type="int32" description="No effect unless it is the current login."/>
+  </sbe:message>
+
+  <sbe:message name="ReferencePriceInput" id="47" description="No effect if the symbol is not listed.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="referencePrice" id="2" type="int32" description="Applies instead of the last price until a trade."/>
+  </sbe:message>
+
+  <sbe:message name="DelistInput" id="48" description="Keeps a listed symbol closed, or ends that.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="delisted" id="2" type="BooleanType"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,141 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Between a replica and a gateway or publisher. Message types 50 to 69, 91, 139 and 170 to 184. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+  package="com.wakefield.wex.protocol.codec" id="4" version="4" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <sbe:message name="ReplicaStatus" id="50" description="From a replica, on connection and on every change.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <field name="partition" id="3" type="uint16"/>
+    <field name="role" id="4" type="ReplicaRole" description="RECOVERING until the replica serves consumers."/>
+  </sbe:message>
+
+  <sbe:message name="OpenLink" id="51" description="From a gateway, on connection and to each new primary.">
+    <field name="linkId" id="1" type="int64" description="Random; constant while the gateway process runs."/>
+    <field name="epoch" id="2" type="int64" description="The inputs that follow are for this epoch's primary."/>
+    <field name="nextLinkSequence" id="3" type="int64" description="Of the next LoginInput or OrderInput."/>
+    <field name="seenEpoch" id="4" type="int64" description="Of the newest entry that the gateway knows is saved."/>
+    <field name="seenPosition" id="5" type="int64" description="The end of that entry."/>
+    <field name="openNumber" id="6" type="OptionalInt64" sinceVersion="2"
+      description="Increases with each OpenLink for a primary, so the highest names the gateway's current route."/>
+    <field name="firstHop" id="7" type="OptionalUint8" sinceVersion="2"
+      description="One more than the index of the replica that the gateway is connected to, if that forwards."/>
+    <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="From LinkAck."/>
+  </sbe:message>
+
+  <sbe:message name="LinkAck" id="52" description="The link's inputs up to linkSequence are saved and matched.">
+    <field name="linkSequence" id="1" type="int64"/>
+    <field name="appliedEpoch" id="2" type="int64"/>
+    <field name="appliedPosition" id="3" type="int64"/>
+    <field name="creditPerMs" id="4" type="int32" description="This link's share of the partition's capacity."/>
+    <field name="delayUs" id="5" type="OptionalUint16" sinceVersion="2" description="Since linkSequence was matched."/>
+    <field name="appliedEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3"
+      description="Of that epoch's first entry. Replicas that have lost data can use an epoch's number again."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
+    <field name="nextReportSequence" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+    <field name="maxReportCount" id="3" type="OptionalInt32" sinceVersion="3" description="Unless 0, limits a long replay's batch."/>
+  </sbe:message>
+
+  <sbe:message name="UnsubscribeReports" id="54">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="SessionStatus" id="55" description="Follows a replay batch, a login, or skipped live reports.">
+    <field name="loginToken" id="1" type="int64"/>
+    <field name="highestOrderId" id="2" type="int64"/>
+    <field name="lastReportSequence" id="3" type="int64"/>
+    <field name="appliedPosition" id="4" type="int64" description="The journal position that this status reflects."/>
+    <field name="session" id="5" type="int32"/>
+    <field name="loginNumber" id="6" type="int32"/>
+    <field name="endsReplay" id="7" type="BooleanType" description="Set once for each SubscribeReports."/>
+    <field name="firstLoginNumber" id="8" type="OptionalInt32" sinceVersion="3"
+      description="Of the latest logins, the first with their clientId; 0 if they have none."/>
+    <field name="clientId" id="9" type="OptionalInt64" sinceVersion="3"/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">
+    <field name="epoch" id="1" type="int64" description="The highest epoch in any ReplicaStatus seen so far."/>
+    <field name="seenEpoch" id="2" type="int64" description="Of the entry that ends at position; 0 if none was seen."/>
+    <field name="position" id="3" type="int64"/>
+    <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="Of its first entry, or 0."/>
+  </sbe:message>
+
+  <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering, cut off, or has old unsaved entries. -->
+  <sbe:message name="WatchSavedPosition" id="139">
+    <field name="seenEpoch" id="20" type="OptionalInt64" sinceVersion="3"
+      description="Of a saved entry that an earlier process of this publisher has seen, or 0."/>
+    <field name="seenPosition" id="21" type="OptionalInt64" sinceVersion="3" description="The end of that entry."/>
+    <field name="seenEpochChecksum" id="22" type="OptionalInt32" sinceVersion="3" description="Of seenEpoch's first entry."/>
+  </sbe:message>
+
+  <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">
+    <field name="savedPosition" id="1" type="int64" description="The end of the replica's saved entries."/>
+  </sbe:message>
+
+  <!-- From a replica to a gateway. A SessionStatus follows one of these for every symbol in the journal before it. -->
+  <sbe:message name="ListedSymbol" id="58">
+    <field name="symbol" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="LinkProbe" id="59" sinceVersion="2" description="From a gateway or publisher to a replica, or from a gateway or FIX gateway to a gateway."/>
+
+  <sbe:message name="LinkProbeReply" id="60" sinceVersion="2">
+    <field name="timeNs" id="1" type="int64" description="On the sender's monotonic clock."/>
+    <field name="maxQueuedNs" id="2" type="int64" description="The longest that the probe can have waited there."/>
+    <field name="appliedPosition" id="3" type="OptionalInt64" sinceVersion="3" description="Of a replica."/>
+    <field name="gatewayCount" id="4" type="OptionalUint16" sinceVersion="3" description="Of a primary: the gateways that it hears from, or 0 if unknown."/>
+  </sbe:message>
+
+  <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway or FIX gateway, for the inputs that follow.">
+    <field name="expectedArrivalNs" id="1" type="int64"
+      description="On the receiver's monotonic clock. Any later time adds to an input's queuedUs."/>
+    <field name="pathDelayNs" id="2" type="OptionalInt64" sinceVersion="3"
+      description="The estimated part of expectedArrivalNs. The inputs can have arrived this much earlier."/>
+    <field name="maxQueuedNs" id="3" type="OptionalInt64" sinceVersion="3" description="The inputs' wait in forwarding replicas."/>
+  </sbe:message>
+
+  <sbe:message name="StallStatus" id="62" sinceVersion="2" description="From a replica, on each change.">
+    <field name="stalled" id="1" type="BooleanType" description="It is a primary that cannot answer new inputs in time."/>
+  </sbe:message>
+
+  <!-- The replica connects to the named one, and passes on all later messages in both directions. -->
+  <sbe:message name="ForwardLink" id="63" sinceVersion="2" description="From a gateway, as its first message.">
+    <field name="replicaIndex" id="1" type="uint8"/>
+  </sbe:message>
+
+  <sbe:message name="ReachabilityQuery" id="64" sinceVersion="2" description="From one gateway to another."/>
+
+  <!-- The payload has two bits per partition, least significant first: this gateway reaches it; one that it asks does. -->
+  <sbe:message name="ReachabilityReply" id="65" sinceVersion="2" description="Whose primaries the gateway reaches."/>
+
+  <sbe:message name="ClockStep" id="66" sinceVersion="3"
+    description="From a replica, before a session's first report since the journal's timestamps went backward.">
+    <field name="stepPosition" id="1" type="int64" description="Of the last entry up to that report whose timestamp did."/>
+    <field name="reportSequence" id="2" type="int64"/>
+    <field name="session" id="3" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="ReportsSkipped" id="68" sinceVersion="3"
+    description="From a replica: until the session's next SessionStatus, live reports may be missing.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="LoginPresence" id="69" description="From a gateway to the primary, for cancel on disconnect.">
+    <field name="loginToken" id="1" type="int64"/>
+    <field name="connected" id="2" type="BooleanType"/>
+    <field name="session" id="3" type="OptionalInt32" sinceVersion="3"/>
+    <field name="loginNumber" id="4" type="OptionalInt32" sinceVersion="3"/>
+  </sbe:message>
+
+  <sbe:message name="SeenReport" id="91"
+    description="From a gateway to the primary: a FIX shard has journaled a report that the partition seems to lack.">
+    <field name="reportSequence" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+    <field name="isNumberReused" id="3" type="BooleanType" description="A replica has a different report with that number."/>
+    <field name="timestampNs" id="4" type="int64" description="Of the shard's report; 0 if it is unknown."/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,194 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Saving entries
+define_mutation acknowledge-from-one-copy PrimaryRole \
+  'Math.min(storedPosition,' 'Math.max(storedPosition,'
+define_mutation count-one-backup-as-two PrimaryRole \
+  'Math.min(firstPosition, secondPosition)' 'Math.max(firstPosition, secondPosition)'
+define_mutation announce-an-unsynced-copy PrimaryRole \
+  'Math.max(storedPosition, state.getSavedPosition())' 'journal.getEndPosition()'
+test=StalledDiskScenarioTest#shouldAcknowledgeWithoutAGapWhileThePrimarysWritesBlock \
+  define_mutation wait-for-the-primarys-disk PrimaryRole \
+  'Math.max(backupsPosition,' 'Math.max(0,'
+define_mutation answer-a-recovery-with-the-synced-end ReplicaProtocol \
+  'JournalEnd end = storage.getJournalEnd();' 'JournalEnd end = storage.getSyncer().getSyncedEnd();'
+test=ReplicationScenarioTest#shouldNotVoteForAJournalThatLacksAnUnsyncedSavedEntry \
+  define_mutation vote-by-the-synced-end Election \
+  '.compareTo(storage.getJournalEnd())' '.compareTo(storage.getSyncer().getSyncedEnd())'
+define_mutation overwrite-the-unwritten-backlog Journal \
+  'getWrittenPosition() > maxBacklog;' 'getWrittenPosition() < 0;'
+test=replication.DiskFaultTest#shouldNotCountEntriesThatAFailedSyncLeftInThePageCache \
+  define_mutation trust-the-page-cache-after-a-failed-sync Journal \
+  'rewriteEntries(durablePosition);' ''
+define_mutation vote-before-the-epoch-is-synced Election \
+  'granted && phase == VotePhase.VOTE' 'false'
+define_mutation win-before-the-epoch-is-synced Election \
+  'state.runWhenStored(() -> countVotes(round, voter));' 'countVotes(round, voter);'
+test=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
+  define_mutation count-older-epochs-as-saved JournalIndex \
+  'epoch == lastEpoch && position > lastEpochPosition' 'true'
+test=ReplicationScenarioTest#shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced \
+  define_mutation skip-the-directory-sync SegmentFiles \
+  'directory.getDisk().syncDirectory();' ''
+define_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
+  'return syncBeforeAck ? getSyncedPosition()' 'return false ? getSyncedPosition()'
+test=ReplicationScenarioTest#shouldNeverRemoveASavedEntryWhileARestartedBackupRecovers \
+  define_mutation truncate-to-commit-position BackupRole \
+  'primary = candidate;' 'if (!storage.getSyncer().isIdle()) { return; }
+   primary = candidate;
+   long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
+   if (commitPosition < journal.getEndPosition()) { storage.getSyncer().truncateJournal(commitPosition); }'
+test=ReplicationScenarioTest#shouldNotCountAnAcknowledgementFromAnEarlierEpochOfTheSamePrimary \
+  define_mutation keep-acknowledgements-of-an-older-epoch PrimaryRole \
+  'Arrays.fill(acknowledgedPositions, 0);' ''
+test=replication.SlowDiskTest#shouldStepDownWithoutAWriteWhenTheBacklogIsFull \
+  define_mutation stay-primary-with-a-full-backlog PrimaryRole \
+  'stepDown("the disk is too slow");' ''
+define_mutation count-an-unwritten-copy JournalSyncer \
+  ': journal.getWrittenPosition();' ': journal.getEndPosition();' \
+  --in Journal \
+  'openPayloadLength = 0;
+        writeIfUnsynced();' 'openPayloadLength = 0;'
+
+# Elections and recovery
+test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused \
+  define_mutation vote-while-recovering Election \
+  '|| !state.isRecovering())' '|| true)'
+define_mutation vote-for-a-shorter-journal Election \
+  '&& compareJournals(request) >= 0' ''
+define_mutation vote-twice-in-an-epoch Election \
+  'request.epoch() > state.getEpoch()' 'request.epoch() >= state.getEpoch()'
+test=ReplicationScenarioTest#shouldIgnoreALateHandoverAfterVotingForAnotherReplica \
+  define_mutation take-over-after-voting Election \
+  'vote.epoch() > state.getEpoch()' 'true'
+define_mutation compare-journals-by-position-only JournalEnd \
+  'lastEpoch == other.lastEpoch' 'true'
+define_mutation trust-the-disk-at-start ReplicaState \
+  'role = ReplicaRole.RECOVERING;' 'role = ReplicaRole.BACKUP;'
+define_mutation recover-before-catching-up BackupRole \
+  'recoveryPosition = candidate' 'recoveryPosition = 0 * candidate'
+test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
+  define_mutation recover-from-one-answer BackupRole \
+  '!isEpochConfirmed()' 'false'
+define_mutation never-step-down PrimaryRole \
+  'stepDown("no backup is reachable");' ''
+define_mutation win-a-cold-election-with-two-votes Election \
+  'round.cold ? 2 : 1' '1' \
+  '!peerSet.getPeers().stream().allMatch(Peer::hasAnswered)' 'false' \
+  'peerSet.getPeers().stream().map(Peer::getStatus)' \
+  'peerSet.getPeers().stream().filter(Peer::hasAnswered).map(Peer::getStatus)'
+
+# Restarts and rollbacks
+test=replication.RestartAvailabilityTest#shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown \
+  define_mutation recover-after-a-clean-stop ReplicaProtocol \
+  'cleanRestart.returnFinalState(peer);' ''
+test=replication.RestartAvailabilityTest#shouldNotResumeAfterACleanStopWithAnOldDisk \
+  define_mutation resume-with-an-old-disk CleanRestart \
+  'if (!hasSameJournal)' 'if (false)'
+test=replication.RestartAvailabilityTest#shouldNotResumeTwiceFromTheImageOfOneCleanStop \
+  define_mutation return-a-final-state-twice CleanRestart \
+  'finalStatesByPeer.remove(peer)' 'finalStatesByPeer.get(peer)'
+test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused \
+  define_mutation vote-as-the-proxy-of-a-silent-peer Election \
+  'canVoteAsProxyFor(candidate, request));' 'state.isRecovering());'
+test=replication.RestartAvailabilityTest#shouldNotVoteAsAProxyForAJournalThatIsBehindTheOtherPeers \
+  define_mutation vote-as-a-proxy-for-a-shorter-journal Election \
+  '!status.journalEnd().isAfter(candidateEnd)' 'true'
+test=replication.RestartAvailabilityTest#shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls \
+  define_mutation stay-primary-with-a-stalled-start-record Storage \
+  '|| startRecord.isStalled(nowNs)' ''
+test=replication.RollbackTest \
+  define_mutation keep-a-seen-entry-from-the-primary ReplicaProtocol \
+  'rollbackDetector.onStatus(status);' ''
+
+# Storage
+test=replication.ReplacedFileTest#shouldRebuildWhenTheCurrentOutputSegmentIsDeleted \
+  define_mutation write-to-an-unlinked-segment CurrentSegment \
+  'file.isUnlinked()' 'false'
+define_mutation ignore-record-checksums RecordBuffer \
+  'return (int) crc.getValue();' 'return 0;'
+define_mutation never-backfill-history LogRepairer \
+  'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
+
+# Trading days
+define_mutation start-each-day-cold Replica \
+  'conditions.startsRecovered(options)' 'false'
+test=replication.NextDayTest#shouldNotOpenADayWithAReplicaThatWasRecovering \
+  define_mutation enter-a-day-recovered-after-recovering Replica \
+  'state.isRecovering() ? Optional.empty()' 'false ? Optional.empty()'
+test=replication.NextDayTest#shouldNotStayRecoveredWhenItStartsTheSameDayAgain \
+  define_mutation stay-recovered-on-the-same-day StartConditions \
+  'previous.day().precedes(options.day())' 'true'
+test=replication.NextDayTest#shouldNotStayRecoveredAsAnotherGeneration \
+  define_mutation stay-recovered-as-another-generation StartConditions \
+  'previous.getOwnGeneration() == options.getOwnGeneration()' 'true'
+test=replication.StartConditionsTest#shouldStayRecoveredOnlyAsTheSameReplicaOfTheSameSet \
+  define_mutation stay-recovered-in-another-replica-set StartConditions \
+  'previous.setName().equals(options.setName())' 'true'
+define_mutation delete-a-day-before-its-copy-is-durable DataRollover \
+  'target.syncDirectory();' ''
+test=replication.NextDayTest#shouldKeepThePreviousDayThroughAPowerLossAtEachStepOfARolloverToAnotherDevice \
+  define_mutation copy-a-day-without-a-sync DataRollover \
+  'copy.sync();' ''
+
+# Identity
+define_mutation accept-foreign-data DataIdentity \
+  '!equals(expected)' 'false'
+define_mutation accept-another-partition DataIdentity \
+  '!equals(expected)' '!day.equals(expected.day)'
+define_mutation refuse-an-earlier-day DataDirectory \
+  'stored.day().precedes(expected.day())' 'false'
+test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+  define_mutation forget-that-the-day-has-begun StartRecord \
+  'hadStarted || writeStarted' 'writeStarted'
+test=replication.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecorded \
+  define_mutation serve-before-the-start-is-recorded StartRecord \
+  'return durable;' 'return true;'
+test=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
+  define_mutation elect-a-journal-short-of-a-saved-position Election \
+  '|| savedPosition > ownEnd.position()' ''
+test=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
+  define_mutation follow-without-comparing-checksums TruncationGuard \
+  '!storage.getJournal().getIndex().matchesFirstChecksum(epoch, primaryChecksum)' 'false'
+test=replication.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
+  define_mutation truncate-recorded-entries TruncationGuard \
+  'position < savedPosition' 'false'
+test=replication.ForeignDataTest#shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded \
+  define_mutation truncate-an-epoch-with-inputs TruncationGuard \
+  'entry.getPayloadLength() > 0' 'false'
+define_mutation record-unsaved-entries-as-saved Storage \
+  'Math.min(savedPosition, syncer.getSyncedPosition())' 'syncer.getSyncedPosition()'
+test=replication.ForeignDataTest#shouldRefuseASingleForeignSegment \
+  define_mutation accept-a-foreign-segment DataDirectory \
+  'segments.requireIdentity(identity);' ''
+test=replication.ForeignDataTest#shouldRefuseAForeignSnapshot \
+  define_mutation accept-a-foreign-snapshot SnapshotStore \
+  'identity != null && header.identity().isPresent()' 'false'
+test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+  define_mutation skip-the-sync-of-the-start-record StartRecord \
+  'file.sync();' ''
+test=replication.ForeignDataTest#shouldKeepTheUnsavedEntriesThatItRemoves \
+  define_mutation discard-removed-entries TruncationGuard \
+  'file.write(ByteBuffer.wrap(bytes), entry.getPosition() - position);' ''
+
+# Overload
+test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileNoBackupIsRunning \
+  define_mutation sequence-orders-without-a-backup Replica \
+  'peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING)' 'true'
+test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
+  define_mutation count-a-recovering-replica-as-a-backup Replica \
+  '&& !peer.hasRole(ReplicaRole.RECOVERING)' ''
+
+# Bugs that the simulator has found
+test=ReplicationScenarioTest#shouldReconcileJournalsThatEachHaveAnEpochThatTheOtherLacks \
+  define_mutation truncate-inside-an-entry BackupRole \
+  'ownEnd.lastEpoch() == response.commonEpoch()' 'true' \
+  'response.result() != FollowResult.TRUNCATE && prefixLimitPosition' 'prefixLimitPosition'
+test=ReplicationScenarioTest#shouldStopAPrimaryThatCannotReadAnEntryThatOnlyItHas \
+  define_mutation wait-for-the-repair-of-an-unsaved-entry LogRepairer \
+  'throw Journal.createDamageException(damagedPosition);' ''
+test=ReplicationScenarioTest#shouldKeepAllReportsWhenBothBackupsInstallSnapshotsAndThePrimaryIsLost \
+  define_mutation install-a-snapshot-before-deriving-reports SnapshotTransfer \
+  '!storage.isIdle()' '!storage.getSyncer().isIdle()' \
+  --in BackupRole \
+  'state.advanceSavedPosition(journal.getEndPosition());' ''

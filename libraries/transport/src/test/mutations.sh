@@ -1,0 +1,18 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Trading days
+define_mutation connect-across-days NodeIdentity \
+  'day.equals(other.day)' 'true'
+
+# Identity
+test=testsupport.HandshakeTest#shouldRefuseANodeOfAnotherDayOrReplicaSetByName \
+  define_mutation connect-across-replica-sets NodeIdentity \
+  'replicaSet.equals(other.replicaSet)' 'true'
+
+# Overload
+test=gateway.SlowNetworkTest#shouldNeitherRefuseOrdersNorElectBecauseOfDistance \
+  define_mutation count-the-wire-as-waiting LinkProber \
+  '+ getPathDelayNs()' ''
+test=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
+  define_mutation forward-into-a-stall QueueDelayController \
+  'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'

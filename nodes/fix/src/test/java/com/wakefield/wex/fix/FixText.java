@@ -1,0 +1,58 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import quickfix.ConfigError;
+import quickfix.DataDictionary;
+import quickfix.Message;
+
+/** Converts between FIX messages and the notation of the tests, such as {@code 35=D|11=A}. */
+final class FixText {
+    private static final List<DataDictionary> DICTIONARIES =
+            List.of(loadDictionary("FIX44.xml", false), loadDictionary("../../docs/fix/WEX-FIX44.xml", true));
+
+    private FixText() {}
+
+    static Map<Integer, String> parseFields(String text) {
+        Map<Integer, String> fields = new LinkedHashMap<>();
+        for (String field : text.split("[|\001]", -1)) {
+            if (!field.isEmpty()) {
+                String[] tagAndValue = field.split("=", 2);
+                fields.put(Integer.valueOf(tagAndValue[0]), tagAndValue[1]);
+            }
+        }
+        return fields;
+    }
+
+    static boolean isHeaderTag(int tag) {
+        return DICTIONARIES.get(0).isHeaderField(tag);
+    }
+
+    /** Adds BeginString, BodyLength and CheckSum to {@code body}, whose every field ends with a bar. */
+    static String frameBody(String body) {
+        String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\001');
+        return message + "10=%03d\001".formatted(message.chars().sum() % 256);
+    }
+
+    /** Fails unless QuickFIX/J accepts {@code message} under the standard dictionary and under the exchange's. */
+    static void validateMessage(String message) {
+        for (DataDictionary dictionary : DICTIONARIES) {
+            assertThatCode(() -> dictionary.validate(new Message(message, dictionary, true)))
+                    .as(message)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private static DataDictionary loadDictionary(String location, boolean checksUserDefinedFields) {
+        try {
+            DataDictionary dictionary = new DataDictionary(location);
+            dictionary.setCheckUserDefinedFields(checksUserDefinedFields);
+            return dictionary;
+        } catch (ConfigError e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

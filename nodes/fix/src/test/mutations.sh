@@ -1,0 +1,25 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Cancels and limits
+test=fix.FailoverTest#shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock \
+  define_mutation send-a-fix-mass-cancel-without-its-login NativeLink \
+  '.firstLoginNumber(firstLoginNumber)' '.firstLoginNumber(0)'
+
+# Overload
+test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups \
+  define_mutation forward-old-fix-orders SessionServer \
+  'Requests.isCancel(request.action()) ? 0 : admission.measureSavedOrder()' \
+  'Requests.isCancel(request.action()) ? 0 : 0 * admission.measureSavedOrder()'
+test=fix.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \
+  define_mutation forget-the-wait-in-a-fix-shard NativeLink \
+  '.queuedUs(queuedUs)' '.queuedUs(0)'
+test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup \
+  define_mutation forget-the-wait-in-a-fix-proxy SocketProxy \
+  'loop.getNowNs() - member.getArrivalNs()' '0'
+test=fix.FailoverTest#shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfterTheTakeover \
+  define_mutation trade-an-order-that-a-fix-engine-resends SessionProtocol \
+  'fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs' 'false' \
+  'Headers.getResendAgeNs(fields, gapTimeMs)' '0'
+test=fix.ResentOrderTest#shouldAnswerBusyForALateResendThatKeepsItsSendingTime \
+  define_mutation forget-the-age-of-a-fix-resend SessionProtocol \
+  'Headers.getResendAgeNs(fields, gapTimeMs)' '0'

@@ -1,0 +1,61 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Sessions and retries
+define_mutation no-resend-after-failover PartitionClient \
+  'window.resendAll(link);' ''
+define_mutation busy-for-a-possibly-effective-id SessionRoute \
+  'isUnusedId(request, knownDuplicate) &&' ''
+define_mutation forward-a-retry-of-a-busy-id RequestRouter \
+  'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
+define_mutation skip-missed-reports ReportStream \
+  'reportSequence == nextSequence' 'reportSequence >= nextSequence'
+
+# Cancels and limits
+test=gateway.QueueLimitTest#shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsAnswered \
+  define_mutation forget-the-ids-of-refused-orders RequestRouter \
+  'Math.max(message.highestSentOrderId(), highestSentOrderIds[partition])' 'message.highestSentOrderId()'
+test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
+  define_mutation ignore-the-members-highest-sent-id RequestRouter \
+  'Math.max(message.highestSentOrderId(), highestSentOrderIds[partition])' 'highestSentOrderIds[partition]'
+
+# Overload
+define_mutation refuse-cancels PendingInputQueue \
+  'Requests.isCancel(' 'java.util.Objects.isNull('
+test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway \
+  define_mutation ignore-the-wait-in-a-members-socket MemberConnection \
+  'Math.min(connection.getArrivalNs(),' 'Math.min(loop.getNowNs(),'
+test=gateway.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
+  define_mutation read-a-flood-without-a-quota MemberConnection \
+  'connection.enableReadQuota();' ''
+define_mutation forget-the-age-of-a-resent-order InputWindow \
+  'batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)' '0'
+test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
+  define_mutation ignore-the-wait-that-a-member-states RequestRouter \
+  'MICROSECONDS.toNanos(message.queuedUs())' '0'
+test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown \
+  define_mutation hold-orders-without-a-limit SessionRoute \
+  'pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);' ''
+test=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
+  define_mutation never-hedge ReportSourceSelector \
+  'else if (decideHedge())' 'else if (false)'
+define_mutation overtake-held-cancels PendingInputQueue \
+  'if (overdueCancels.size() > 0)' 'if (recentInputs.isEmpty())'
+test=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
+  define_mutation never-resume-a-slow-member MemberOutput \
+  'onCapacityAvailable.run();' ''
+
+# Cut links
+test=gateway.NetworkCutTest#shouldKeepTheMemberWhileAPartitionIsPausedForAllGateways \
+  define_mutation move-members-when-a-partition-is-down IsolationDetector \
+  'return Reachability.DOWN;' 'return Reachability.CUT_OFF;'
+test=gateway.NetworkCutTest#shouldCancelThroughABackupWhenThePrimaryIsCutOff \
+  define_mutation never-open-a-detour ReplicaLinks \
+  'links.add(linkFactory.apply(route));' ''
+test=ClientScenarioTest#shouldCancelThroughTwoBackupsAtTheOnlyGateway \
+  define_mutation forward-through-one-replica-only ReplicaLinks \
+  'secondHop != target && !secondHop.isResponsive()' 'false'
+
+# Bugs that the simulator has found
+test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
+  define_mutation keep-members-on-an-isolated-gateway IsolationDetector \
+  'if (nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS)' 'if (false)'

@@ -1,0 +1,33 @@
+package com.wakefield.wex.launcher;
+
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.transport.Node;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as seen from outside its process.
+ *
+ * @param role null if the node does not answer
+ * @param pid also present for a local process that does not answer, because it is starting or paused
+ * @param certificateError why the node's answer could not be read, if TLS is the cause
+ */
+public record NodeStatus(
+        NodeConfig node,
+        Node.@Nullable Role role,
+        boolean ready,
+        OptionalLong pid,
+        String dataDirectory,
+        Optional<String> certificateError) {
+    /** Scripts take a {@code primary} or {@code backup} for a partition's, so a FIX shard's are reported separately. */
+    public boolean hasShardRole() {
+        return node.kind() == NodeKind.FIX_GATEWAY && (role == Node.Role.PRIMARY || role == Node.Role.BACKUP);
+    }
+
+    public String formatRole() {
+        return role == null ? "down" : EnumNames.format(role);
+    }
+}

@@ -1,0 +1,20 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Market data
+define_mutation publish-mid-sweep ItchFeed \
+  'private boolean current;' \
+  'private boolean current; public java.util.function.IntConsumer onExecution = index -> {};' \
+  'super.onOrderExecuted(' 'onExecution.accept(listingIndex); super.onOrderExecuted(' \
+  --in PublisherNode \
+  'drain = new ClientDrain(loop);' \
+  'drain = new ClientDrain(loop);
+   itchFeed.onExecution = index -> books.onRequestedDepthChange(
+     books.getConflator().findOrAddTopic(engine.getBooks().get(index).getSymbol()));'
+define_mutation forget-skipped-versions BookTopics 'wordMask |= history' 'wordMask = history'
+define_mutation renumber-itch-after-a-checkpoint ItchLog \
+  'nextSequence = start.nextSequence();' 'nextSequence = Math.max(1, start.nextSequence() - 1);'
+
+# Bugs that the simulator has found
+test=marketdata.FeedFailoverTest#shouldLeaveAParentThatGetsNoSubscriptions \
+  define_mutation serve-a-silent-child-relay ChildLink \
+  'loop.getNowNs() - connection.getLastFrameNs() < ParentLink.FAILOVER.silenceTimeoutNs()' 'true'

@@ -1,0 +1,34 @@
+# The bugs that testing/simulator/check-mutations plants in this module, one at a time.
+
+# Sessions and retries
+define_mutation journal-resent-inputs-again Sequencer \
+  'linkSequence <= link.linkSequence' 'false' \
+  'linkSequence != link.linkSequence + 1' 'false'
+
+# Overload
+define_mutation sequence-old-orders InputReceiver \
+  'queuedUs > MarketRules.MAX_QUEUED_US' 'false'
+test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
+  define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
+  'expectedArrivalNs = time.expectedArrivalNs();' ''
+test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
+  define_mutation sequence-orders-in-a-stall InputReceiver \
+  '|| refusesOrders' ''
+test=gateway.QueueLimitTest#shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnotherIsOverdue \
+  define_mutation ignore-an-overdue-entry StallDetector \
+  'entries.isOverdue(nowNs) ||' '' \
+  'entries.getQueueDelayNs(nowNs) > 2 * QueueDelayController.MAX_QUEUED_NS ||' ''
+
+# Cut links
+test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \
+  define_mutation keep-an-unreachable-primary GatewayRoutes \
+  'replica.startHandover(bestHop - 1);' ''
+
+# Market data
+define_mutation publish-unsaved-entries JournalStream \
+  'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
+
+# Bugs that the simulator has found
+test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
+  define_mutation replay-before-the-login-status ReportSender \
+  'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'

@@ -1,0 +1,161 @@
+package com.wakefield.wex.load;
+
+import com.wakefield.wex.checker.history.FixDelivery;
+import com.wakefield.wex.checker.history.HistoryWriter;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.load.fix.FixSessionClient;
+import com.wakefield.wex.load.fix.FixSessionListener;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.transport.EventLoop;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A trading session or drop copy whose requests are timed, and whose messages are recorded in a history. */
+final class LoadSession implements FixSessionListener {
+    static final int NO_TAG = -1;
+
+    private final int index;
+    private final Account account;
+    private final boolean measured;
+    private final EventLoop loop;
+    private final HistoryWriter history;
+    private final RequestMeter meter;
+    private final SessionClient trading;
+    private final PendingRequests pending;
+    private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
+    private final RequestEncoder requestEncoder = new RequestEncoder().wrap(requestBuffer, 0);
+    private final RequestDecoder request = new RequestDecoder().wrap(requestBuffer, 0);
+    private final BitSet openedPartitions = new BitSet();
+    private @Nullable RequestSource source;
+    private String lastDisconnectCause = "the gateway has not answered";
+    private int unansweredCount;
+
+    LoadSession(
+            int index, SessionPlan plan, int tradingDay, EventLoop loop, HistoryWriter history, RequestMeter meter) {
+        this.index = index;
+        this.account = plan.account();
+        this.measured = plan.measured();
+        this.loop = loop;
+        this.history = history;
+        this.meter = meter;
+        SessionOptions options =
+                new SessionOptions(plan.gateways(), account.credentials(), tradingDay, ReplayStart.LOGIN, List.of());
+        this.trading = account.protocol().isFix()
+                ? new FixSessionClient(loop, plan.gateways(), account, this)
+                : new NativeSessionClient(new TradingSession(loop, options, this));
+        this.pending = new PendingRequests(trading.getNextRequestId());
+    }
+
+    /** Returns the index of this session among those of its thread. */
+    int getIndex() {
+        return index;
+    }
+
+    Account getAccount() {
+        return account;
+    }
+
+    boolean isDropCopy() {
+        return !account.protocol().isTrading();
+    }
+
+    long getHighestOrderId() {
+        return trading.getHighestOrderId();
+    }
+
+    void setSource(RequestSource source) {
+        this.source = source;
+    }
+
+    /** Returns whether the session is logged in and, if it is native, has a report stream from every partition. */
+    boolean isReady(int partitionCount) {
+        return trading.isLoggedIn() && (account.protocol().isFix() || openedPartitions.cardinality() == partitionCount);
+    }
+
+    /** Describes why the session is not {@linkplain #isReady ready}. */
+    String describeLoginState() {
+        return "session " + account.session() + ": "
+                + (trading.isLoggedIn()
+                        ? "partition " + openedPartitions.nextClearBit(0) + " has not answered"
+                        : lastDisconnectCause);
+    }
+
+    /** Returns the encoder of the next request. It still holds the fields of the previous one. */
+    RequestEncoder getRequestEncoder() {
+        return requestEncoder;
+    }
+
+    /**
+     * Sends the request in {@link #getRequestEncoder()}.
+     *
+     * @param partition the partition of its symbol, or negative if there is none
+     * @param tag passed to the source with the answer
+     */
+    void sendRequest(long intendedTimeNs, int partition, int tag) {
+        requestEncoder.requestId(trading.getNextRequestId());
+        pending.addNext(intendedTimeNs, loop.getNowNs(), partition, Requests.isCancel(request.action()), tag);
+        meter.onSend(measured, intendedTimeNs, partition, loop.getNowNs());
+        trading.sendRequest(request);
+        unansweredCount++;
+        history.recordRequest(account.session(), request, meter.getStartNs() + intendedTimeNs);
+        if (!trading.isLoggedIn()) {
+            history.recordSendInterrupted(account.session(), loop.getNowNs());
+        }
+    }
+
+    /** Counts the requests that were sent before {@code timeNs} and are still pending as unanswered. */
+    void expireRequests(long timeNs) {
+        while (pending.removeIfSentBefore(timeNs)) {
+            meter.onTimeout(measured, pending, loop.getNowNs());
+        }
+    }
+
+    void close() {
+        trading.close();
+    }
+
+    @Override
+    public void onReport(ReportDecoder report) {
+        history.recordReport(account.session(), report, loop.getNowNs());
+        meter.onReport(report, isDropCopy(), loop.getNowNs());
+        int tag = NO_TAG;
+        // A request can have several answers. The library's count falls with the one that completes it.
+        if (trading.getUnansweredCount() < unansweredCount) {
+            unansweredCount--;
+            if (pending.remove(report.requestId())) {
+                tag = pending.getTag();
+                meter.onAnswer(measured, pending, report, loop.getNowNs());
+            }
+        }
+        if (source != null) {
+            source.onReport(this, report, tag);
+        }
+    }
+
+    @Override
+    public void onStreamOpened(StreamOpenedDecoder stream) {
+        history.recordStreamOpened(account.session(), stream, loop.getNowNs());
+        openedPartitions.set(stream.partition());
+    }
+
+    @Override
+    public void onFixMessage(FixDelivery delivery, long msgSeqNum, long nextSeqNum) {
+        history.recordFixMessage(account.session(), delivery, msgSeqNum, nextSeqNum, loop.getNowNs());
+    }
+
+    @Override
+    public void onDisconnect(String cause) {
+        history.recordSendInterrupted(account.session(), loop.getNowNs());
+        lastDisconnectCause = cause;
+        openedPartitions.clear();
+    }
+}

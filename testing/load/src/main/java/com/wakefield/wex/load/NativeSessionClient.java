@@ -1,0 +1,37 @@
+package com.wakefield.wex.load;
+
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+
+/** A session or drop copy of the native protocol. */
+record NativeSessionClient(TradingSession session) implements SessionClient {
+    @Override
+    public boolean isLoggedIn() {
+        return session.isLoggedIn();
+    }
+
+    @Override
+    public long getNextRequestId() {
+        return session.getNextRequestId();
+    }
+
+    @Override
+    public long getHighestOrderId() {
+        return session.getHighestOrderId();
+    }
+
+    @Override
+    public int getUnansweredCount() {
+        return session.getUnansweredCount();
+    }
+
+    @Override
+    public void sendRequest(RequestDecoder request) {
+        session.send(request);
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+}

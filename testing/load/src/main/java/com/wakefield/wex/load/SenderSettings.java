@@ -1,0 +1,56 @@
+package com.wakefield.wex.load;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.server.CpuPlan;
+import java.util.List;
+
+/** How the sending threads of this process run. {@link LoadOptions} describes each value. */
+record SenderSettings(
+        int threadCount,
+        boolean spin,
+        int writeIntervalUs,
+        int timeoutSeconds,
+        int maxTransitMs,
+        int retransmissionDelayMs,
+        CpuPlan cpuPlan) {
+
+    /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
+    static final int REMOTE_WRITE_INTERVAL_US = 250;
+
+    /** The largest jitter margin of a gateway's link. */
+    static final int DEFAULT_MAX_TRANSIT_MS = 5;
+
+    /** One TCP retransmission, which neither a client nor its gateway can tell from a wait. Loopback needs none. */
+    static final int REMOTE_RETRANSMISSION_DELAY_MS = 250;
+
+    private static final double TARGET_THREAD_UTILIZATION = 0.5;
+
+    /** Chooses the values that {@code options} leave open, for this machine and its {@code sessions}. */
+    static SenderSettings choose(ClusterConfig config, LoadOptions options, List<SessionPlan> sessions) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        boolean isLocal = config.nodes().stream().allMatch(NodeConfig::isOnLoopback);
+        int gatewayCount = config.getNodes(NodeKind.GATEWAY).size();
+        // A sender makes the same system calls as the gateway at the other end, so on one machine they get equal cores.
+        // Elsewhere, each thread paces its writes alone, and needs three more cores for its packets.
+        int maxThreadCount = isLocal ? Math.min(gatewayCount, coreCount * 3 / 8) : coreCount / 4;
+        int neededThreadCount = (int) Math.ceil(SessionPlan.estimateTotalCores(sessions) / TARGET_THREAD_UTILIZATION);
+        int defaultThreadCount = options.ordered ? 1 : Math.max(1, Math.min(neededThreadCount, maxThreadCount));
+        int threadCount = Math.min(requireNonNullElse(options.threads, defaultThreadCount), sessions.size());
+        CpuPlan cpuPlan =
+                isLocal ? CpuPlan.forHost(config.nodes(), config.nodes().get(0).host(), coreCount) : CpuPlan.SHARED;
+        boolean spin = requireNonNullElse(options.spin, cpuPlan.dedicatedCpuCount() > 0);
+
+        return new SenderSettings(
+                threadCount,
+                spin,
+                requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
+                options.timeoutSeconds,
+                requireNonNullElse(options.maxTransitMs, DEFAULT_MAX_TRANSIT_MS),
+                isLocal || options.maxTransitMs != null ? 0 : REMOTE_RETRANSMISSION_DELAY_MS,
+                options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
+    }
+}

@@ -1,0 +1,19 @@
+package com.wakefield.wex.load;
+
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+
+/** What a {@link LoadSession} needs of an order entry protocol. {@link TradingSession} documents the methods. */
+public interface SessionClient {
+    boolean isLoggedIn();
+
+    long getNextRequestId();
+
+    long getHighestOrderId();
+
+    int getUnansweredCount();
+
+    void sendRequest(RequestDecoder request);
+
+    void close();
+}

@@ -1,0 +1,56 @@
+package com.wakefield.wex.load;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.server.CpuPlan;
+import com.wakefield.wex.transport.system.SystemClock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.agrona.IoUtil;
+
+/**
+ * Runs the generator against an {@link EchoGateway} until its code is compiled. Otherwise the first requests would be
+ * late, and that would count as the cluster's latency. The cluster receives nothing.
+ */
+final class WarmUp {
+    private WarmUp() {}
+
+    /** Takes a second, or three where cores are free. Temporary files go under {@code outputDirectory}. */
+    static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
+        Path directory = Files.createTempDirectory(outputDirectory, "warm-up");
+        LoadOptions options = LoadOptions.parse(
+                "--output=" + directory, "--profile=surge", "--rate=200000", "--seconds=" + (settings.spin() ? 3 : 1));
+        try (EchoGateway gateway = new EchoGateway((session, request) -> chooseAnswer(request))) {
+            ClusterConfig config = gateway.createConfig();
+            Traffic traffic = new ProfileTraffic(config, options);
+            List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
+            SenderSettings oneThread = new SenderSettings(
+                    1, settings.spin(), 0, options.timeoutSeconds, settings.maxTransitMs(), 0, CpuPlan.SHARED);
+            try (SenderGroup senders = new SenderGroup(config, oneThread)) {
+                senders.logIn(sessions, new RunStatistics(traffic.getPeak(), 1), directory);
+                senders.prepareSources(traffic);
+                senders.startSending(new SystemClock().getMonotonicNs());
+                while (!senders.hasFinishedSending()) {
+                    senders.waitForPollInterval();
+                }
+            }
+        } finally {
+            IoUtil.delete(directory.toFile(), true);
+        }
+    }
+
+    /** Includes the rare answers, because the JVM discards compiled code when it first takes a branch. */
+    private static ReportType chooseAnswer(RequestDecoder request) {
+        return switch ((int) (request.requestId() % 200)) {
+            case 0 -> ReportType.BUSY;
+            case 1 -> ReportType.UNAVAILABLE;
+            case 2 -> ReportType.NOT_OPEN;
+            case 3 -> ReportType.DUPLICATE;
+            case 4 -> ReportType.FILLED;
+            default -> EchoGateway.getAcknowledgement(request);
+        };
+    }
+}

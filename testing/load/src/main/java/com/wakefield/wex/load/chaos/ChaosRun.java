@@ -1,0 +1,110 @@
+package com.wakefield.wex.load.chaos;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.load.LoadRun;
+import com.wakefield.wex.load.LoadSummary;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** One run of a campaign: a new cluster, load, a scenario's faults, and the check. */
+record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter output, PrintWriter progress) {
+    /** The injected faults, and whether the check left a promise undecided. */
+    record Result(List<Fault> faults, boolean inconclusive) {}
+
+    /** Throws if the run failed. */
+    Result execute() throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(seed);
+        ClusterSettings settings =
+                scenario == Scenario.RANDOM ? RandomFaults.chooseSettings(random) : ClusterSettings.DEFAULTS;
+        try (Trial trial = options.createTrial("wex-chaos-" + seed + "-", settings)) {
+            progress.println(describeRun() + " with "
+                    + trial.getDirectory().clusterFile().settings());
+            try {
+                return runTrial(trial, random);
+            } catch (IOException | RuntimeException e) {
+                trial.keepFiles(progress);
+                throw new IllegalStateException(describeRun() + " failed: " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private Result runTrial(Trial trial, SplittableRandom random) throws IOException, InterruptedException {
+        if (scenario == Scenario.RANDOM) {
+            trial.routeLinksThroughProxy();
+        }
+        trial.getCluster().startNodes(Trial.READY_TIMEOUT, progress::println);
+        FaultInjector injector = new FaultInjector(trial, progress);
+        ClusterConfig config = injector.getConfig();
+        boolean hasFix = config.getFixShardCount() > 0;
+        LoadRun load = trial.startSurge(
+                progress,
+                "--rate=" + options.rate,
+                "--seconds=" + options.seconds,
+                "--seed=" + seed,
+                "--sessions=" + config.getAccounts(AccessProtocol.NATIVE).size(),
+                "--fix-sessions="
+                        + (hasFix ? config.getAccounts(AccessProtocol.FIX).size() : 0),
+                "--fix-drop-copies=" + (hasFix ? 1 : 0),
+                "--timeout=" + Trial.READY_TIMEOUT.toSeconds(),
+                "--hot-symbol-rate=" + scenario.getHotSymbolRate(options.rate),
+                "--subscriber-groups=" + writeSubscriberGroups(trial));
+        load.setInjectedOutageCheck(() -> injector.hasFeedOutage() || injector.hasPartitionOutage());
+        CompletableFuture<Boolean> feedOutageAtPeakEnd = CompletableFuture.supplyAsync(
+                injector::hasFeedOutage,
+                CompletableFuture.delayedExecutor(load.getTimeUntilPeakEnd().toNanos(), NANOSECONDS));
+        scenario.injectFaults(injector, load, random);
+        injector.waitUntilReady(trial.getDirectory().getNodes());
+        LoadSummary summary = load.awaitSummary();
+
+        // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
+        boolean checksCatchUp = !feedOutageAtPeakEnd.join();
+        CheckReport check = trial.stopAndCheck();
+        if (check.isInconclusive()) {
+            output.println(check.text());
+        } else if (!check.isClean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
+            output.println(check.text());
+            throw new IllegalStateException("the check is not clean");
+        }
+        if (summary.maxAckGapMs() > scenario.getMaxAckGapMs()) {
+            throw new IllegalStateException("a partition acknowledged nothing for " + summary.maxAckGapMs() + " ms");
+        }
+        output.printf(
+                Locale.ROOT,
+                "%s: %d faults, %,d requests, %,d busy, %,d fills, longest gap %.0f ms: %s%s%n",
+                describeRun(),
+                injector.getFaults().size(),
+                summary.sent(),
+                summary.busy(),
+                summary.fills(),
+                summary.maxAckGapMs(),
+                check.isInconclusive() ? "inconclusive" : "clean",
+                checksCatchUp ? "" : " (feed catch-up not judged: a whole tier of the feed was down when load eased)");
+        return new Result(injector.getFaults(), check.isInconclusive());
+    }
+
+    private Path writeSubscriberGroups(Trial trial) {
+        int groupSize = Math.max(1, options.getSubscriberCount(scenario.getSubscriberMultiplier()) / 2);
+        Path file = trial.getPath().resolve("subscribers.csv");
+        TextFiles.write(
+                file,
+                "group,count,read_bytes_per_second,stall_ms\nhealthy," + groupSize + ",,\nslow," + groupSize
+                        + ",5000,\nstalling," + Math.max(1, groupSize / 5) + ",,3000\n");
+        return file;
+    }
+
+    private String describeRun() {
+        return EnumNames.format(scenario) + ", seed " + seed;
+    }
+}

@@ -1,0 +1,171 @@
+package com.wakefield.wex.load.chaos;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.launcher.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+
+/** Applies faults to the nodes of a trial, and records each in the trial's faults.log. Thread-safe. */
+final class FaultInjector {
+    private final Trial trial;
+    private final LocalCluster cluster;
+    private final ClusterConfig config;
+    private final PrintWriter progress;
+    private final FeedOutages feedOutages;
+    private final List<Fault> faults = new CopyOnWriteArrayList<>();
+
+    FaultInjector(Trial trial, PrintWriter progress) {
+        this.trial = trial;
+        this.cluster = trial.getCluster();
+        this.config = trial.getDirectory().loadConfig();
+        this.progress = progress;
+        this.feedOutages = new FeedOutages(config.nodes());
+    }
+
+    ClusterConfig getConfig() {
+        return config;
+    }
+
+    boolean hasFeedOutage() {
+        return feedOutages.hasOutage();
+    }
+
+    boolean hasPartitionOutage() {
+        return feedOutages.hasPartitionOutage();
+    }
+
+    List<Fault> getFaults() {
+        return List.copyOf(faults);
+    }
+
+    List<NodeConfig> findPrimaries() throws InterruptedException {
+        List<NodeConfig> primaries = new ArrayList<>();
+        for (int partition = 0; partition < config.getPartitionCount(); partition++) {
+            primaries.add(cluster.waitForPrimary(partition, Trial.READY_TIMEOUT));
+        }
+        return primaries;
+    }
+
+    List<NodeConfig> findFixPrimaries() throws InterruptedException {
+        List<NodeConfig> primaries = new ArrayList<>();
+        for (int shard = 0; shard < config.getFixShardCount(); shard++) {
+            primaries.add(cluster.waitForPrimary(config.getFixGateways(shard), Trial.READY_TIMEOUT));
+        }
+        return primaries;
+    }
+
+    void waitUntilReady(List<NodeConfig> nodes) throws InterruptedException {
+        cluster.waitUntilReady(nodes, Trial.READY_TIMEOUT);
+        feedOutages.onReady(nodes);
+    }
+
+    void killNodes(List<NodeConfig> nodes) throws IOException {
+        recordFaults(Fault.Type.KILL, nodes);
+        feedOutages.onStopped(nodes);
+        cluster.killNodes(nodes);
+    }
+
+    void stopNodes(List<NodeConfig> nodes) throws IOException {
+        recordFaults(Fault.Type.STOP, nodes);
+        feedOutages.onStopped(nodes);
+        cluster.terminateNodes(nodes);
+    }
+
+    void restartNodes(List<NodeConfig> nodes) throws IOException {
+        logEvent("restart", nodes);
+        for (NodeConfig node : nodes) {
+            cluster.startNode(node);
+        }
+    }
+
+    void pauseNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+        recordFaults(Fault.Type.PAUSE, nodes);
+        feedOutages.onUnreachable(nodes);
+        cluster.setPaused(nodes, true);
+    }
+
+    void resumeNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+        logEvent("resume", nodes);
+        cluster.setPaused(nodes, false);
+        feedOutages.onReachable(nodes);
+    }
+
+    void cutLinks(Fault.Type type, NodeConfig node) throws IOException {
+        recordFaults(type, List.of(node));
+        trial.getProxy().setBlocked(node, type != Fault.Type.CUT_OUTBOUND, type != Fault.Type.CUT_INBOUND);
+        feedOutages.onUnreachable(List.of(node));
+    }
+
+    void restoreLinks(NodeConfig node) throws IOException {
+        logEvent("restore-links", List.of(node));
+        trial.getProxy().setBlocked(node, false, false);
+        feedOutages.onReachable(List.of(node));
+    }
+
+    void resetLinks(NodeConfig node) throws IOException {
+        recordFaults(Fault.Type.RESET_LINKS, List.of(node));
+        trial.getProxy().closeConnections(node);
+    }
+
+    void restartWithEmptyDisk(NodeConfig node) throws IOException {
+        killAndDeleteData(Fault.Type.WIPE_DISK, node);
+        restartNodes(List.of(node));
+    }
+
+    /** Copies the node's files. The node is paused meanwhile, so the copy is a state that its disk really had. */
+    void saveDiskImage(NodeConfig node) throws IOException, InterruptedException {
+        logEvent("save-disk-image", List.of(node));
+        cluster.setPaused(List.of(node), true);
+        Path dataDirectory = trial.getDirectory().getDataDirectory(node);
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, getImageDirectory(node).resolve(dataDirectory.relativize(path)));
+            }
+        }
+        resumeNodes(List.of(node));
+    }
+
+    void restartFromDiskImage(NodeConfig node) throws IOException {
+        killAndDeleteData(Fault.Type.ROLL_BACK_DISK, node);
+        Files.move(getImageDirectory(node), trial.getDirectory().getDataDirectory(node));
+        restartNodes(List.of(node));
+    }
+
+    private void killAndDeleteData(Fault.Type type, NodeConfig node) throws IOException {
+        recordFaults(type, List.of(node));
+        cluster.killNodes(List.of(node));
+        feedOutages.onStopped(List.of(node));
+        IoUtil.delete(trial.getDirectory().getDataDirectory(node).toFile(), false);
+    }
+
+    private Path getImageDirectory(NodeConfig node) {
+        return trial.getDirectory().getDataRoot().resolve(node.name() + ".image");
+    }
+
+    private void recordFaults(Fault.Type type, List<NodeConfig> nodes) throws IOException {
+        nodes.forEach(node -> faults.add(new Fault(type, node)));
+        logEvent(EnumNames.format(type), nodes);
+    }
+
+    private void logEvent(String event, List<NodeConfig> nodes) throws IOException {
+        String line = event + " "
+                + String.join(" ", nodes.stream().map(NodeConfig::name).toList());
+        progress.println(line);
+        Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        Files.writeString(trial.getPath().resolve("faults.log"), time + " " + line + "\n", CREATE, APPEND);
+    }
+}

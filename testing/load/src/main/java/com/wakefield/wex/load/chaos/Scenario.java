@@ -1,0 +1,173 @@
+package com.wakefield.wex.load.chaos;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.load.LoadRun;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The fault sequences of {@code wex chaos}. */
+enum Scenario {
+    RANDOM {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random) throws InterruptedException {
+            RandomFaults.injectFaults(injector, load, random);
+        }
+    },
+
+    /** A surprise hot symbol; each primary dies while one of its backups is far behind. */
+    HOT_SYMBOL_FAILOVER {
+        @Override
+        long getHotSymbolRate(long peakRate) {
+            return Math.min(HOT_SYMBOL_RATE, peakRate / 2);
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> primaries = injector.findPrimaries();
+            List<NodeConfig> laggingBackups = new ArrayList<>();
+            for (NodeConfig primary : primaries) {
+                List<NodeConfig> backups = new ArrayList<>(injector.getConfig().getReplicas(primary.partition()));
+                backups.remove(primary);
+                laggingBackups.add(RandomFaults.chooseElement(backups, random));
+            }
+            injector.pauseNodes(laggingBackups);
+            Thread.sleep(BACKUP_LAG_MS);
+            injector.killNodes(primaries);
+            injector.resumeNodes(laggingBackups);
+            injector.restartNodes(primaries);
+        }
+    },
+
+    /** Many slow subscribers; all relays and then all publishers stop reading. Orders must still be acknowledged. */
+    LAGGING_SUBSCRIBERS {
+        @Override
+        int getSubscriberMultiplier() {
+            return 20;
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            load.waitUntilPeak();
+            long pauseMs = load.getTimeUntilPeakEnd().toMillis() / 3;
+            for (NodeKind kind : List.of(NodeKind.RELAY, NodeKind.PUBLISHER)) {
+                injector.pauseNodes(injector.getConfig().getNodes(kind));
+                Thread.sleep(pauseMs);
+                injector.resumeNodes(injector.getConfig().getNodes(kind));
+            }
+        }
+
+        @Override
+        double getMaxAckGapMs() {
+            return 1_000;
+        }
+    },
+
+    /** Requests pile up unanswered at frozen primaries, which then die with all gateways but one, so members retry. */
+    RETRY_STORM {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> targetNodes = new ArrayList<>(injector.getConfig().getNodes(NodeKind.GATEWAY));
+            targetNodes.remove(random.nextInt(targetNodes.size()));
+            // Gateways freeze first, so that some requests are journaled but their answers never reach a member.
+            targetNodes.addAll(injector.findPrimaries());
+            injector.pauseNodes(targetNodes);
+            Thread.sleep(RETRY_BACKLOG_MS);
+            injector.killNodes(targetNodes);
+            injector.restartNodes(targetNodes);
+        }
+    },
+
+    /** SIGTERM to every primary, repeated as soon as the replicas are ready again. */
+    REPEATED_HANDOVER {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            do {
+                List<NodeConfig> primaries = injector.findPrimaries();
+                injector.stopNodes(primaries);
+                injector.restartNodes(primaries);
+                injector.waitUntilReady(primaries);
+            } while (load.getTimeUntilPeakEnd().compareTo(RandomFaults.RECOVERY_TIME) > 0);
+        }
+    },
+
+    /** Each FIX shard's primary loses its disk; the next one freezes; the third dies with the partitions' primaries. */
+    FIX_FAILOVER {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> primaries = injector.findFixPrimaries();
+            if (primaries.isEmpty()) {
+                throw new IllegalArgumentException("--fix-shards is 0; this scenario needs at least 1");
+            }
+            injector.pauseNodes(primaries);
+            Thread.sleep(RETRY_BACKLOG_MS);
+            for (NodeConfig primary : primaries) {
+                injector.restartWithEmptyDisk(primary);
+            }
+            injector.waitUntilReady(primaries);
+
+            primaries = injector.findFixPrimaries();
+            injector.pauseNodes(primaries);
+            Thread.sleep(FIX_FREEZE_MS);
+            injector.resumeNodes(primaries);
+
+            primaries = injector.findFixPrimaries();
+            primaries.addAll(injector.findPrimaries());
+            injector.killNodes(primaries);
+            injector.restartNodes(primaries);
+        }
+    },
+
+    /** kill -9 of all three replicas of a partition at once. */
+    REPLICA_SET_KILL {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            int partition = random.nextInt(injector.getConfig().getPartitionCount());
+            injector.killNodes(injector.getConfig().getReplicas(partition));
+            injector.restartNodes(injector.getConfig().getReplicas(partition));
+        }
+    };
+
+    private static final long HOT_SYMBOL_RATE = 40_000;
+    private static final long BACKUP_LAG_MS = 2_000;
+    private static final long RETRY_BACKLOG_MS = 300;
+    private static final int MAX_START_DELAY_MS = 2_000;
+
+    /** Longer than the initiators' timeout, so the old primary resumes with sessions that have moved on. */
+    private static final long FIX_FREEZE_MS = 3_000;
+
+    /** Injects faults while {@code load} runs, and returns with every node running and every link restored. */
+    abstract void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+            throws IOException, InterruptedException;
+
+    long getHotSymbolRate(long peakRate) {
+        return 0;
+    }
+
+    int getSubscriberMultiplier() {
+        return 1;
+    }
+
+    /** Returns the longest time for which a partition may acknowledge nothing. */
+    double getMaxAckGapMs() {
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private static void waitForRandomTimeAtPeak(LoadRun load, SplittableRandom random) throws InterruptedException {
+        load.waitUntilPeak();
+        Thread.sleep(random.nextInt(MAX_START_DELAY_MS));
+    }
+}

@@ -1,0 +1,159 @@
+package com.wakefield.wex.load.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.wakefield.wex.checker.history.History;
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.server.CpuAffinity;
+import com.wakefield.wex.transport.system.SystemClock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.agrona.CloseHelper;
+
+/** The market-data subscribers of a load run. Its methods may be called from any one thread at a time. */
+public final class SubscriberLoad implements AutoCloseable {
+    private static final int MAX_SUBSCRIBERS_PER_THREAD = 3_000;
+
+    /** The promised second of catch-up, and a margin so that the checker sees every deadline pass. */
+    private static final long FINAL_CATCH_UP_NS = MILLISECONDS.toNanos(1_200);
+
+    private final List<SubscriberThread> threads = new ArrayList<>();
+    private boolean peakEnded;
+    private long loadEndNs;
+
+    private SubscriberLoad() {}
+
+    /**
+     * Connects every {@code shardCount}-th subscriber of {@code groups}, from {@code shardIndex}, to the last tier of
+     * relays. Returns when all of them have their books.
+     */
+    public static SubscriberLoad start(
+            ClusterConfig cluster,
+            List<SubscriberGroup> groups,
+            long seed,
+            Path outputDirectory,
+            int shardIndex,
+            int shardCount)
+            throws IOException {
+        SubscriberLoad load = new SubscriberLoad();
+        try {
+            for (List<SubscriberPlan> groupPlans : drawPlans(cluster.listings(), groups, seed)) {
+                List<SubscriberPlan> plans = groupPlans.stream()
+                        .filter(plan -> plan.index() % shardCount == shardIndex)
+                        .toList();
+                int threadCount = (plans.size() + MAX_SUBSCRIBERS_PER_THREAD - 1) / MAX_SUBSCRIBERS_PER_THREAD;
+                for (int index = 0; index < threadCount; index++) {
+                    List<SubscriberPlan> threadPlans =
+                            plans.subList(index * plans.size() / threadCount, (index + 1) * plans.size() / threadCount);
+                    load.threads.add(new SubscriberThread(cluster, threadPlans, outputDirectory));
+                }
+            }
+            load.threads.forEach(SubscriberThread::waitUntilConnected);
+            return load;
+        } catch (IOException | RuntimeException e) {
+            CloseHelper.quietClose(load);
+            throw e;
+        }
+    }
+
+    /** Spreads the threads over the shared CPUs that publishers and relays have left free. */
+    public void pinThreads(CpuAffinity affinity) {
+        threads.forEach(thread -> thread.runAndWait(affinity::pinToSharedCpu));
+    }
+
+    /** Has the histories record when {@code check}, which must be thread-safe, reports an injected outage. */
+    public void setInjectedOutageCheck(BooleanSupplier check) {
+        threads.forEach(thread -> thread.setInjectedOutageCheck(check));
+    }
+
+    /** Starts to sample staleness, in a peak that is planned to last {@code durationNs}. */
+    public void markPeakStart(long durationNs) {
+        threads.forEach(thread -> thread.markPeakStart(durationNs));
+    }
+
+    /** Stops sampling staleness, and starts every subscriber's catch-up time. Only the first call has an effect. */
+    public void markPeakEnd() {
+        if (!peakEnded) {
+            peakEnded = true;
+            threads.forEach(SubscriberThread::markPeakEnd);
+        }
+    }
+
+    /** Lets the subscribers catch up, and disconnects them. Call this after the last order's answer. */
+    public void finish() throws InterruptedException {
+        markPeakEnd();
+        loadEndNs = new SystemClock().getWallClockNs();
+        long allowanceNs = 0;
+        for (SubscriberThread thread : threads) {
+            allowanceNs = Math.max(allowanceNs, thread.markLoadEnd());
+        }
+        NANOSECONDS.sleep(FINAL_CATCH_UP_NS + allowanceNs);
+        close();
+    }
+
+    /** Sums the measures. Call this after {@link #finish}, once all of the run's {@code histories} are complete. */
+    public FeedSummary summarizeRun(List<? extends History> histories) {
+        FeedStatistics.resolveLateUpdates(
+                threads.stream().map(SubscriberThread::getStatistics).toList(), histories);
+        Map<SubscriberGroup, FeedStatistics> statisticsByGroup = new LinkedHashMap<>();
+        for (SubscriberThread thread : threads) {
+            statisticsByGroup
+                    .computeIfAbsent(thread.getGroup(), group -> new FeedStatistics())
+                    .add(thread.getStatistics());
+        }
+        return FeedSummary.of(statisticsByGroup, countLaggingBooks());
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(SubscriberThread::requestStop);
+        threads.forEach(SubscriberThread::waitUntilEnded);
+    }
+
+    // Ignores events after loadEndNs, which other clients of the cluster may still be causing.
+    private long countLaggingBooks() {
+        List<Book> books = threads.stream().flatMap(SubscriberThread::getBooks).toList();
+        Map<Long, Long> newestSequences = books.stream()
+                .filter(book -> book.getTimestampNs() <= loadEndNs)
+                .collect(Collectors.toMap(Book::getSymbol, Book::getSequence, Math::max));
+        return books.stream()
+                .filter(book ->
+                        book.isStale() || book.getSequence() < newestSequences.getOrDefault(book.getSymbol(), 0L))
+                .count();
+    }
+
+    private static List<List<SubscriberPlan>> drawPlans(
+            List<Listing> listings, List<SubscriberGroup> groups, long seed) {
+        List<Long> symbols = listings.stream()
+                .map(listing -> Symbols.encode(listing.symbol()))
+                .toList();
+        double[] cumulativeWeights =
+                listings.stream().mapToDouble(Listing::weight).toArray();
+        for (int index = 1; index < cumulativeWeights.length; index++) {
+            cumulativeWeights[index] += cumulativeWeights[index - 1];
+        }
+        RandomGenerator random = new SplittableRandom(seed);
+        List<List<SubscriberPlan>> plansByGroup = new ArrayList<>();
+        int nextIndex = 0;
+        for (SubscriberGroup group : groups) {
+            List<SubscriberPlan> plans = new ArrayList<>();
+            while (plans.size() < group.count()) {
+                plans.add(SubscriberPlan.draw(nextIndex++, group, symbols, cumulativeWeights, random));
+            }
+            plansByGroup.add(plans);
+        }
+        return plansByGroup;
+    }
+}

@@ -1,0 +1,225 @@
+package com.wakefield.wex.load.feed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.checker.history.HistoryFile;
+import com.wakefield.wex.checker.history.HistoryWriter;
+import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Runs subscribers of one group on one event loop, with one history file. */
+final class SubscriberThread {
+    /** Keeps the start of a run from overflowing the relays' accept queues. */
+    private static final int MAX_CONNECTING_COUNT = 400;
+
+    private static final long CONNECT_TIMEOUT_SECONDS = 20;
+    private static final long MONITOR_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    /** A longer time without a callback counts as a pause of this thread. */
+    private static final long MAX_IDLE_NS = 5 * MONITOR_INTERVAL_NS;
+
+    private final ClusterConfig cluster;
+    private final List<Account> accounts;
+    private final List<SubscriberPlan> plans;
+
+    private final EventLoop loop;
+    private final HistoryWriter history;
+    private final Timer connectTimer;
+    private final FeedStatistics statistics = new FeedStatistics();
+    private final List<LoadSubscriber> subscribers = new ArrayList<>();
+    private final CompletableFuture<Boolean> connected = new CompletableFuture<>();
+    private final CompletableFuture<Void> ended;
+    private BooleanSupplier hasInjectedOutage = () -> false;
+    private long lastActiveNs;
+    private int connectedCount;
+    private String lastError = "the relays have no current books";
+    private long peakEndNs;
+    private boolean inPeak;
+    private boolean stopped;
+
+    /** Starts the thread, which starts to connect. */
+    SubscriberThread(ClusterConfig cluster, List<SubscriberPlan> plans, Path outputDirectory) throws IOException {
+        this.cluster = cluster;
+        this.accounts = cluster.getAccounts(AccessProtocol.FEED);
+        if (accounts.isEmpty()) {
+            throw new IllegalArgumentException("subscribers need an account with protocol feed in credentials.csv");
+        }
+        String name = "subscribers-" + plans.get(0).index();
+        this.plans = plans;
+        this.loop = new ThrottledPlatform(getGroup().readBytesPerSecond()).getLoop();
+        this.history = HistoryFile.createWriter(outputDirectory, name, loop.getClock()::getMonotonicNs);
+        this.connectTimer = loop.createTimer(() -> {
+            throw new IllegalStateException(
+                    "no subscriber connected for " + CONNECT_TIMEOUT_SECONDS + " s: " + lastError);
+        });
+        this.ended = CompletableFuture.runAsync(this::runLoop, task -> new Thread(task, name).start());
+    }
+
+    SubscriberGroup getGroup() {
+        return plans.get(0).group();
+    }
+
+    /** Blocks until every subscriber has a current image of each of its books, or the thread has failed. */
+    void waitUntilConnected() {
+        joinFuture(CompletableFuture.anyOf(connected, ended));
+    }
+
+    void runAndWait(Runnable task) {
+        joinFuture(CompletableFuture.anyOf(CompletableFuture.runAsync(task, loop::execute), ended));
+    }
+
+    void setInjectedOutageCheck(BooleanSupplier check) {
+        loop.execute(() -> hasInjectedOutage = check);
+    }
+
+    void markPeakStart(long durationNs) {
+        loop.execute(() -> {
+            inPeak = true;
+            peakEndNs = loop.getNowNs() + durationNs;
+        });
+    }
+
+    /** Starts the catch-up of every subscriber. */
+    void markPeakEnd() {
+        long wallClockNs = loop.getClock().getWallClockNs();
+        long nowNs = loop.getClock().getMonotonicNs();
+        loop.execute(() -> {
+            inPeak = false;
+            recordPause();
+            history.recordLoadEased(nowNs);
+            subscribers.forEach(subscriber -> subscriber.onPeakEnd(wallClockNs));
+        });
+    }
+
+    /** Ends all stalls, and returns the longest catch-up allowance. */
+    long markLoadEnd() {
+        loop.execute(() -> {
+            recordPause();
+            subscribers.forEach(LoadSubscriber::endStalls);
+            history.recordLoadEased(loop.getNowNs());
+        });
+        return plans.stream()
+                .mapToLong(SubscriberPlan::getCatchUpAllowanceNs)
+                .max()
+                .orElse(0);
+    }
+
+    void requestStop() {
+        loop.execute(() -> stopped = true);
+    }
+
+    /** Blocks until the thread has ended, and throws its failure if it had one. */
+    void waitUntilEnded() {
+        joinFuture(ended);
+    }
+
+    // The remaining methods are for the thread itself, or for any thread after it has ended.
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    HistoryWriter getHistory() {
+        return history;
+    }
+
+    FeedStatistics getStatistics() {
+        return statistics;
+    }
+
+    Stream<Book> getBooks() {
+        return subscribers.stream().flatMap(LoadSubscriber::getBooks);
+    }
+
+    boolean isInPeak() {
+        return inPeak;
+    }
+
+    /** Returns whether a stall that is due to end now continues until the end of the peak. */
+    boolean holdsStalls() {
+        return inPeak && getGroup().holdsStall(peakEndNs - loop.getNowNs());
+    }
+
+    /** Records the pause that this thread has just had, if any, since the feed is not to blame for it. */
+    void recordPause() {
+        long idleNs = loop.getNowNs() - lastActiveNs;
+        lastActiveNs = loop.getNowNs();
+        if (idleNs > MAX_IDLE_NS) {
+            history.recordRecorderPaused(idleNs - MONITOR_INTERVAL_NS, lastActiveNs);
+        }
+    }
+
+    void onSubscriberConnected() {
+        if (++connectedCount < plans.size()) {
+            connectMoreSubscribers();
+            return;
+        }
+        connectTimer.cancel();
+        for (int index = 0; index < subscribers.size(); index++) {
+            subscribers.get(index).startStalls((double) index / subscribers.size());
+        }
+        connected.complete(true);
+    }
+
+    void onConnectionError(DisconnectReason reason, String message) {
+        if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
+            throw new IllegalStateException(message);
+        }
+        lastError = message;
+    }
+
+    private void connectMoreSubscribers() {
+        connectTimer.schedule(SECONDS.toNanos(CONNECT_TIMEOUT_SECONDS));
+        while (subscribers.size() < Math.min(plans.size(), connectedCount + MAX_CONNECTING_COUNT)) {
+            SubscriberPlan plan = plans.get(subscribers.size());
+            Credentials credentials =
+                    accounts.get(plan.index() % accounts.size()).credentials();
+            subscribers.add(new LoadSubscriber(this, plan, plan.createOptions(cluster, credentials)));
+        }
+    }
+
+    private void recordInterruptions() {
+        recordPause();
+        if (hasInjectedOutage.getAsBoolean()) {
+            history.recordInjectedOutage(loop.getNowNs());
+        }
+    }
+
+    private void runLoop() {
+        try (loop;
+                history) {
+            lastActiveNs = loop.getNowNs();
+            loop.createTimer(this::recordInterruptions).scheduleRepeating(MONITOR_INTERVAL_NS);
+            loop.execute(this::connectMoreSubscribers);
+            loop.runUntil(() -> stopped, 0);
+            subscribers.forEach(LoadSubscriber::close);
+        }
+    }
+
+    private static void joinFuture(CompletableFuture<?> future) {
+        try {
+            future.join();
+        } catch (CompletionException e) {
+            Throwable cause = requireNonNull(e.getCause());
+            throw new IllegalStateException(
+                    "subscribers failed: " + Objects.toString(cause.getMessage(), cause.toString()), cause);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package com.wakefield.wex.load.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Network;
+import com.wakefield.wex.transport.Platform;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The operating system's platform, with an event loop whose outgoing connections use {@link ThrottledSocket}s. */
+final class ThrottledPlatform implements Platform, Network {
+    /**
+     * The loop sleeps instead of blocking in the selector, or on loopback each write of a relay would pay for a
+     * wake-up.
+     */
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+    private final Platform system = new SystemPlatform();
+    private final int readBytesPerSecond;
+    private final EventLoop loop;
+
+    ThrottledPlatform(int readBytesPerSecond) {
+        this.readBytesPerSecond = readBytesPerSecond;
+        this.loop = new EventLoop(this);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public Socket connect(Endpoint endpoint) {
+        Socket socket = system.getNetwork().connect(endpoint);
+        return readBytesPerSecond == 0 ? socket : new ThrottledSocket(loop, socket, readBytesPerSecond);
+    }
+
+    @Override
+    public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
+        return system.getNetwork().listen(endpoint, acceptor);
+    }
+
+    @Override
+    public int poll(long timeoutNs) {
+        LockSupport.parkNanos(timeoutNs == 0 ? 0 : POLL_INTERVAL_NS);
+        return system.getNetwork().poll(0);
+    }
+
+    @Override
+    public void wakeUp() {
+        system.getNetwork().wakeUp();
+    }
+
+    @Override
+    public Clock getClock() {
+        return system.getClock();
+    }
+
+    @Override
+    public Network getNetwork() {
+        return this;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return system.getRandom();
+    }
+
+    @Override
+    public Executor createExecutor(String name) {
+        return system.createExecutor(name);
+    }
+
+    @Override
+    public void close() {
+        system.close();
+    }
+}

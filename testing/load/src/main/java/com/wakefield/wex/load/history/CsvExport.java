@@ -1,0 +1,35 @@
+package com.wakefield.wex.load.history;
+
+import com.wakefield.wex.checker.history.History;
+import com.wakefield.wex.checker.history.HistoryListener;
+import com.wakefield.wex.checker.history.HistoryMerger;
+import com.wakefield.wex.checker.history.HistoryReader;
+import com.wakefield.wex.config.CsvWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Exports one kind of record of histories. */
+abstract class CsvExport implements HistoryListener {
+    final CsvWriter csv;
+    private final Path file;
+    private final Predicate<HistoryReader> filter;
+
+    CsvExport(Path file, List<String> columnNames, Predicate<HistoryReader> filter) {
+        this.csv = new CsvWriter(file, columnNames);
+        this.file = file;
+        this.filter = filter;
+    }
+
+    final Path getFile() {
+        return file;
+    }
+
+    /** Writes the records of {@code histories} in the order of their times, and returns the row count. */
+    long writeFile(List<? extends History> histories) {
+        try (csv) {
+            HistoryMerger.mergeByTime(histories, filter, history -> this);
+            return csv.commit();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.launcher.Launcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+
+/** One run of the wex command, with its output in files of its working directory. */
+final class WexProcess {
+    /** Several short-lived clusters share the machine, so a quick start matters more than latency. */
+    static final String JAVA_OPTIONS = "-Dwex.spin.us=0 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+    private final String commandLine;
+    private final Path outputFile;
+    private final Path errorFile;
+    private final Process process;
+
+    /** Starts {@code wex commandLine}. The arguments are separated by spaces. */
+    WexProcess(Path workingDirectory, String commandLine) {
+        this.commandLine = commandLine;
+        try {
+            outputFile = Files.createTempFile(workingDirectory, "wex", ".out");
+            errorFile = Files.createTempFile(workingDirectory, "wex", ".err");
+            ProcessBuilder builder = Launcher.createProcessBuilder(commandLine.split(" +"))
+                    .directory(workingDirectory.toFile())
+                    .redirectOutput(outputFile.toFile())
+                    .redirectError(errorFile.toFile());
+            builder.environment().put("WEX_JAVA_OPTS", JAVA_OPTIONS);
+            process = builder.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void waitUntil(String description, Callable<Boolean> condition) {
+        waitForValue(description, condition, Boolean::booleanValue);
+    }
+
+    /** Returns the first value of {@code supplier} that meets {@code condition}. */
+    static <T> T waitForValue(String description, Callable<T> supplier, Predicate<T> condition) {
+        return await(description).atMost(TIMEOUT).dontCatchUncaughtExceptions().until(supplier, condition);
+    }
+
+    WexProcess expectSuccess() {
+        assertThat(waitForExit()).as(this::toString).isZero();
+        return this;
+    }
+
+    WexProcess expectFailure(String... expectedErrors) {
+        assertThat(waitForExit()).as(this::toString).isNotZero();
+        assertThat(readErrors()).contains(expectedErrors);
+        return this;
+    }
+
+    /** Waits for {@code condition}, and fails if the process ends first. */
+    void waitWhileRunning(Callable<Boolean> condition) {
+        waitUntil("progress of wex " + commandLine, () -> !process.isAlive() || condition.call());
+        assertThat(process.isAlive()).as(this::toString).isTrue();
+    }
+
+    int waitForExit() {
+        waitUntil("exit of wex " + commandLine, () -> !process.isAlive());
+        return process.exitValue();
+    }
+
+    ProcessHandle getHandle() {
+        return process.toHandle();
+    }
+
+    String readOutput() {
+        return TextFiles.read(outputFile);
+    }
+
+    String readErrors() {
+        return TextFiles.read(errorFile);
+    }
+
+    @Override
+    public String toString() {
+        return "wex " + commandLine + "\n" + readErrors() + readOutput();
+    }
+}
