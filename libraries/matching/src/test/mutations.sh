@@ -50,8 +50,8 @@ define_mutation sweep-without-a-limit Matcher \
   'visitedCount == state.rules.maxSweepOrders()' 'false'
 define_mutation never-charge-sweeps RequestQueue \
   'sweepMeter.chargeSession(session);' ''
-define_mutation lose-the-sweep-debt-in-a-snapshot SnapshotCodec \
-  'session.sweepDebt.read(input);' 'new SweepDebt(1).read(input);'
+define_mutation lose-the-sweep-debt-in-a-snapshot LimitsSection \
+  'session.sweepDebt.read(input);' 'new com.wakefield.wex.matching.sweep.SweepDebt(1).read(input);'
 define_mutation no-sweep-debt-of-the-partition SweepMeter \
   'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
 define_mutation no-total-order-limit MarketState \

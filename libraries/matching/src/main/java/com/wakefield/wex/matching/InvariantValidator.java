@@ -1,7 +1,12 @@
 package com.wakefield.wex.matching;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Level;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.protocol.Prices;
 import java.util.Collections;
 

@@ -14,7 +14,7 @@ import org.agrona.collections.LongArrayList;
  * A session's mark at each of its logins. Order IDs increase, so that mark separates the orders of earlier logins from
  * all others, and an order's record needs no login number.
  */
-final class LoginHistory {
+public final class LoginHistory {
     /** Both lists ascend. A mark applies to its own login number and to those down to the previous entry's. */
     private final IntArrayList loginNumbers = new IntArrayList();
 
@@ -76,7 +76,7 @@ final class LoginHistory {
     }
 
     /** Writes the number of entries, and then the entries that {@link #read} reads. */
-    void write(DataOutput output) throws IOException {
+    public void write(DataOutput output) throws IOException {
         output.writeInt(marks.size());
         for (int index = 0; index < marks.size(); index++) {
             output.writeInt(loginNumbers.getInt(index));
@@ -84,7 +84,7 @@ final class LoginHistory {
         }
     }
 
-    void read(DataInput input, int entryCount) throws IOException {
+    public void read(DataInput input, int entryCount) throws IOException {
         for (int remaining = entryCount; remaining > 0; remaining--) {
             addLogin(input.readInt(), input.readLong());
         }

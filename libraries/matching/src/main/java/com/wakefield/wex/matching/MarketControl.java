@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
@@ -25,24 +26,20 @@ import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Applies the inputs that are not order messages: logins, reference data and operators' commands. */
 final class MarketControl {
     private final MarketState state;
     private final MassCanceler massCanceler;
     private final ReportWriter reports;
+    private final BookEventPublisher bookEvents;
     private final MarkInputDecoder markDecoder = new MarkInputDecoder();
-    private @Nullable BookListener bookListener;
 
-    MarketControl(MarketState state, MassCanceler massCanceler, ReportWriter reports) {
+    MarketControl(MarketState state, MassCanceler massCanceler, ReportWriter reports, BookEventPublisher bookEvents) {
         this.state = state;
         this.massCanceler = massCanceler;
         this.reports = reports;
-    }
-
-    void setBookListener(@Nullable BookListener bookListener) {
-        this.bookListener = bookListener;
+        this.bookEvents = bookEvents;
     }
 
     void applyInput(Frame input) {
@@ -256,8 +253,8 @@ final class MarketControl {
         MarketStatus previousStatus = state.getMarketStatus();
         state.isMarketClosed = isClosed;
         state.isMarketHalted = isHalted;
-        if (state.getMarketStatus() != previousStatus && bookListener != null) {
-            bookListener.onMarketStatusChanged(state.getMarketStatus());
+        if (state.getMarketStatus() != previousStatus) {
+            bookEvents.publishMarketStatus(state.getMarketStatus());
         }
         state.books.forEach(this::updateStatus);
     }
@@ -272,8 +269,6 @@ final class MarketControl {
 
     private void recordStatusEvent(OrderBook book, long symbolSequence) {
         Book.setLastEvent(book.getAddress(), symbolSequence, reports.getTimestampNs());
-        if (bookListener != null) {
-            bookListener.onStatusChanged(book);
-        }
+        bookEvents.publishStatus(book);
     }
 }

@@ -1,5 +1,15 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookTable;
+import com.wakefield.wex.matching.book.NativeMemory;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderIndex;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.PriceLevels;
+import com.wakefield.wex.matching.book.PriceTrie;
+import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.sweep.SweepDebt;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -18,19 +28,19 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a partition's journal determines: what the rules act on, and what a snapshot holds. */
-final class MarketState implements AutoCloseable {
+public final class MarketState implements AutoCloseable {
     /** Covers the order, its index buckets, and a share of the levels, trie nodes and sessions' list headers. */
     private static final int RESERVED_BYTES_PER_ORDER = Order.BYTES + OrderIndex.BYTES_PER_ORDER + 32;
 
     final NativeMemory memory = new NativeMemory();
-    final RecordPool orders = new RecordPool(memory, Order.BYTES);
-    final BookTable bookTable = new BookTable(memory);
-    final PriceTrie trie = new PriceTrie(memory);
-    final PriceLevels levels = new PriceLevels(memory, orders, trie);
-    final OrderIndex orderIndex = new OrderIndex(memory, orders);
-    final List<OrderBook> books = new ArrayList<>();
-    final LongHashSet blockedMemberIds = new LongHashSet();
-    final LongHashSet commandIds = new LongHashSet();
+    public final RecordPool orders = new RecordPool(memory, Order.BYTES);
+    public final BookTable bookTable = new BookTable(memory);
+    public final PriceTrie trie = new PriceTrie(memory);
+    public final PriceLevels levels = new PriceLevels(memory, orders, trie);
+    public final OrderIndex orderIndex = new OrderIndex(memory, orders);
+    public final List<OrderBook> books = new ArrayList<>();
+    public final LongHashSet blockedMemberIds = new LongHashSet();
+    public final LongHashSet commandIds = new LongHashSet();
 
     /** The listing indexes of the books that have a collar or are not open. Orders in others skip those checks. */
     final BitSet restrictedBooks = new BitSet();
@@ -42,17 +52,17 @@ final class MarketState implements AutoCloseable {
      * The sessions that have unfinished mass cancels, in the order of their next steps. Without
      * {@link PartitionRules#hasImmediateMassCancels}, a session is here once for each of them.
      */
-    final Queue<Session> cancelingSessions = new ArrayDeque<>();
+    public final Queue<Session> cancelingSessions = new ArrayDeque<>();
 
-    final SweepDebt sweepDebt = new SweepDebt(MarketRules.PARTITION_SWEEPS_PER_PERIOD);
+    public final SweepDebt sweepDebt = new SweepDebt(MarketRules.PARTITION_SWEEPS_PER_PERIOD);
 
-    PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
-    int tradingDay;
-    int partition;
-    long exchangeOrderCount;
-    long matchCount;
-    boolean isMarketClosed;
-    boolean isMarketHalted;
+    public PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
+    public int tradingDay;
+    public int partition;
+    public long exchangeOrderCount;
+    public long matchCount;
+    public boolean isMarketClosed;
+    public boolean isMarketHalted;
 
     private @Nullable Session[] sessions = new Session[0];
 
@@ -62,7 +72,7 @@ final class MarketState implements AutoCloseable {
         return listingIndex == BookTable.NOT_LISTED ? null : books.get(listingIndex);
     }
 
-    OrderBook findOrAddBook(long symbol, int referencePrice) {
+    public OrderBook findOrAddBook(long symbol, int referencePrice) {
         OrderBook book = findBook(symbol);
         if (book == null) {
             int listingIndex = bookTable.addBook(symbol);
@@ -86,7 +96,7 @@ final class MarketState implements AutoCloseable {
     }
 
     /** Call this after a change of the market's status, or of the halt, the collar or the listing of {@code book}. */
-    void updateRestrictions(OrderBook book) {
+    public void updateRestrictions(OrderBook book) {
         if (isMarketClosed || book.isDelisted) {
             book.status = MarketStatus.CLOSED;
         } else {
@@ -96,7 +106,7 @@ final class MarketState implements AutoCloseable {
     }
 
     /** Call this after a change of the rules of {@code session}, or of its member's kill switch. */
-    void updateRestrictions(Session session) {
+    public void updateRestrictions(Session session) {
         SessionRules sessionRules = session.rules;
         if (sessionRules != null) {
             session.memberId = sessionRules.memberId();
@@ -108,19 +118,19 @@ final class MarketState implements AutoCloseable {
     }
 
     @Nullable
-    Session findSession(int id) {
+    public Session findSession(int id) {
         return id >= 0 && id < sessions.length ? sessions[id] : null;
     }
 
-    Session getSession(int id) {
+    public Session getSession(int id) {
         return Objects.requireNonNull(sessions[id]);
     }
 
-    List<Session> getSessions() {
+    public List<Session> getSessions() {
         return Arrays.stream(sessions).filter(Objects::nonNull).toList();
     }
 
-    Session findOrAddSession(int id) {
+    public Session findOrAddSession(int id) {
         if (id < 1 || id > MarketRules.MAX_SESSION) {
             throw new IllegalArgumentException("session " + id + " is not from 1 to " + MarketRules.MAX_SESSION);
         }
@@ -133,12 +143,12 @@ final class MarketState implements AutoCloseable {
         return getSession(id);
     }
 
-    void setGracePeriodMs(Session session, int gracePeriodMs) {
+    public void setGracePeriodMs(Session session, int gracePeriodMs) {
         session.gracePeriodMs = gracePeriodMs;
         cancelOnDisconnectSessions.set(session.id, gracePeriodMs != CancelOnDisconnect.OFF);
     }
 
-    void addUnfinishedMassCancel(MassCancel massCancel) {
+    public void addUnfinishedMassCancel(MassCancel massCancel) {
         Session session = getSession(massCancel.session);
         session.massCancels.add(massCancel);
         if (session.massCancels.size() == 1 || !rules.hasImmediateMassCancels()) {
@@ -153,7 +163,7 @@ final class MarketState implements AutoCloseable {
 
     /** Returns the unfinished mass cancel that keeps {@code order} from trading, or null. */
     @Nullable
-    MassCancel findCoveringMassCancel(long order) {
+    public MassCancel findCoveringMassCancel(long order) {
         return hasCoveredOrders()
                 ? getSession(Order.getSession(order)).massCancels.findCovering(order, rules)
                 : null;
@@ -183,11 +193,11 @@ final class MarketState implements AutoCloseable {
         return ids;
     }
 
-    long getMemberId(long order) {
+    public long getMemberId(long order) {
         return getSession(Order.getSession(order)).memberId;
     }
 
-    long getBookSide(long order) {
+    public long getBookSide(long order) {
         return Book.getSide(bookTable.getAddress(Order.getListingIndex(order)), Order.getSide(order));
     }
 
@@ -204,7 +214,7 @@ final class MarketState implements AutoCloseable {
     }
 
     /** Makes an order reachable by cancels. Its first order ID must be the session's highest in that symbol. */
-    void registerOrder(Session session, long bucket, int handle, long order) {
+    public void registerOrder(Session session, long bucket, int handle, long order) {
         int listingIndex = Order.getListingIndex(order);
         if (!session.hasOrderList(listingIndex)) {
             session.growOrderLists(memory, books.size());
@@ -214,8 +224,11 @@ final class MarketState implements AutoCloseable {
         session.openOrderCount++;
     }
 
-    /** Reverses {@link #registerOrder} and frees the record of an order that has left its book. */
-    void releaseOrder(Session session, long bucket, int handle, long order) {
+    /** Reverses {@link #registerOrder} and frees the record, if the order has no open shares. */
+    void releaseIfClosed(Session session, long bucket, int handle, long order) {
+        if (Order.getOpenQuantity(order) > 0) {
+            return;
+        }
         OrderList.remove(orders, session.getOrderList(Order.getListingIndex(order)), Order.SESSION_LINKS_OFFSET, order);
         orderIndex.remove(bucket, handle, order);
         session.openOrderCount--;

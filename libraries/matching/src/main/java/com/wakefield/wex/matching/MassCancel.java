@@ -1,12 +1,13 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 
 /** A mass cancel of one session's orders, and its progress. Only a member's has the fields of a request. */
-final class MassCancel {
+public final class MassCancel {
     /** {@link Reason#MASS_CANCEL} if the member requested it. */
     Reason reason = Reason.MASS_CANCEL;
 
@@ -32,7 +33,7 @@ final class MassCancel {
         return Order.getFirstOrderId(order) <= maxFirstOrderId;
     }
 
-    void write(DataOutput output) throws IOException {
+    public void write(DataOutput output) throws IOException {
         output.writeInt(session);
         output.writeLong(requestId);
         output.writeInt(queuedUs);
@@ -45,7 +46,7 @@ final class MassCancel {
         output.writeLong(maxFirstOrderId);
     }
 
-    static MassCancel read(DataInput input) throws IOException {
+    public static MassCancel read(DataInput input) throws IOException {
         MassCancel massCancel = new MassCancel();
         massCancel.session = input.readInt();
         massCancel.requestId = input.readLong();

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Symbols;
 import java.util.ArrayDeque;
@@ -11,7 +12,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One session's unfinished mass cancels, oldest first. It finds the one that covers an order without visiting each. */
-final class MassCancelQueue implements Iterable<MassCancel> {
+public final class MassCancelQueue implements Iterable<MassCancel> {
     private static final int ALL_SYMBOLS = -1;
 
     private final Queue<MassCancel> massCancels = new ArrayDeque<>();

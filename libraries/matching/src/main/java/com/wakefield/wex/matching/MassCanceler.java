@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.util.List;

@@ -1,13 +1,18 @@
 package com.wakefield.wex.matching;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.prefetch.SweepPrefetcher;
+import com.wakefield.wex.matching.sweep.SweepMeter;
+import com.wakefield.wex.matching.sweep.SweepPreview;
 import com.wakefield.wex.protocol.OrderFlags;
-import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.protocol.codec.Side;
-import org.jspecify.annotations.Nullable;
 
 /** Applies enters, replaces and cancels to a book. */
 final class Matcher {
@@ -18,20 +23,19 @@ final class Matcher {
     private final SweepPrefetcher sweepPrefetcher;
     private final SweepMeter meter;
     private final SweepPreview preview;
-    private @Nullable BookListener bookListener;
+    private final BookEventPublisher bookEvents;
+    private final TradeExecutor trades;
 
-    Matcher(MarketState state, ReportWriter reports, SweepMeter meter) {
+    Matcher(MarketState state, ReportWriter reports, BookEventPublisher bookEvents, SweepMeter meter) {
         this.state = state;
         this.orders = state.orders;
         this.reports = reports;
+        this.bookEvents = bookEvents;
+        trades = new TradeExecutor(state, reports, bookEvents);
         sweepPrefetcher = new SweepPrefetcher(state);
         this.meter = meter;
         preview = new SweepPreview(state, sweepPrefetcher, meter);
         protections = new Protections(state, preview, meter);
-    }
-
-    void setBookListener(@Nullable BookListener bookListener) {
-        this.bookListener = bookListener;
     }
 
     void enterOrder(Session session, Request request) {
@@ -68,7 +72,7 @@ final class Matcher {
         if (Order.getOpenQuantity(order) > 0) {
             state.registerOrder(session, request.bucket, handle, order);
             state.levels.addOrder(Book.getSide(book, request.side), handle, order, price);
-            publishAddition(order, price);
+            bookEvents.publishAddition(order);
         } else {
             orders.free(handle);
         }
@@ -107,8 +111,8 @@ final class Matcher {
         state.levels.reduceOrder(side, order, canceledQuantity);
         Book.recordEvent(book, reports.getTimestampNs());
         reports.reportCanceled(session, book, order, canceledQuantity, price, reason);
-        publishReduction(order, canceledQuantity);
-        releaseIfClosed(session, bucket, handle, order);
+        bookEvents.publishReduction(order, canceledQuantity);
+        state.releaseIfClosed(session, bucket, handle, order);
     }
 
     void replaceOrder(Session session, Request request) {
@@ -145,7 +149,7 @@ final class Matcher {
         if (openQuantity == 0 || (price == Order.getPrice(order) && canceledQuantity >= 0)) {
             state.levels.reduceOrder(side, order, canceledQuantity);
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
-            publishReduction(order, canceledQuantity);
+            bookEvents.publishReduction(order, canceledQuantity);
         } else {
             long previousExchangeOrderId = Order.getExchangeOrderId(order);
             state.levels.reduceOrder(side, order, Order.getOpenQuantity(order));
@@ -154,7 +158,7 @@ final class Matcher {
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
             reenterOrder(session, book, handle, price, previousExchangeOrderId);
         }
-        releaseIfClosed(session, request.bucket, handle, order);
+        state.releaseIfClosed(session, request.bucket, handle, order);
     }
 
     private Reason checkEnter(Session session, Request request) {
@@ -251,24 +255,14 @@ final class Matcher {
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
         if (!BookSide.isCrossedBy(oppositeSide, price)) {
             state.levels.addOrder(side, handle, order, price);
-            if (bookListener != null) {
-                bookListener.onOrderReplaced(
-                        Order.getListingIndex(order),
-                        previousExchangeOrderId,
-                        Order.getExchangeOrderId(order),
-                        Side.get(Order.getSide(order)),
-                        price,
-                        Order.getOpenQuantity(order));
-            }
+            bookEvents.publishReplacement(order, previousExchangeOrderId);
             return;
         }
-        if (bookListener != null) {
-            bookListener.onOrderDeleted(Order.getListingIndex(order), previousExchangeOrderId);
-        }
+        bookEvents.publishDeletion(order, previousExchangeOrderId);
         matchOrder(session, book, order, price, BookSide.toKey(oppositeSide, price));
         if (Order.getOpenQuantity(order) > 0) {
             state.levels.addOrder(side, handle, order, price);
-            publishAddition(order, price);
+            bookEvents.publishAddition(order);
         }
     }
 
@@ -301,7 +295,7 @@ final class Matcher {
             long resting = orders.getAddress(restingHandle);
             int selfTradeFlags = session.resolveSelfTradeFlags(Order.getFlags(incoming));
             if (selfTradeFlags == OrderFlags.NONE || state.getMemberId(resting) != session.memberId) {
-                executeTrade(session, book, incoming, oppositeSide, level);
+                trades.executeTrade(session, book, incoming, oppositeSide, level);
                 continue;
             }
             if ((selfTradeFlags & OrderFlags.CANCEL_OLDEST) != 0) {
@@ -312,63 +306,6 @@ final class Matcher {
             }
         }
         meter.recordPass(visitedCount);
-    }
-
-    private void executeTrade(Session session, long book, long incoming, long oppositeSide, long level) {
-        int restingHandle = OrderList.getFirst(level);
-        long resting = orders.getAddress(restingHandle);
-        Session restingSession = state.getSession(Order.getSession(resting));
-        int price = Order.getPrice(resting);
-        int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(resting));
-        long matchId = state.assignMatchId();
-
-        state.levels.reduceOrder(oppositeSide, BookSide.getBestKey(oppositeSide), level, resting, quantity);
-        Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
-        Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
-        Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);
-        getBookView(resting).recordTrade(price, quantity);
-        Book.recordEvent(book, reports.getTimestampNs());
-
-        reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED);
-        reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED);
-        if (bookListener != null) {
-            bookListener.onOrderExecuted(
-                    Order.getListingIndex(resting), Order.getExchangeOrderId(resting), price, quantity, matchId);
-        }
-        releaseIfClosed(restingSession, state.orderIndex.getBucket(resting), restingHandle, resting);
-    }
-
-    private void releaseIfClosed(Session session, long bucket, int handle, long order) {
-        if (Order.getOpenQuantity(order) == 0) {
-            state.releaseOrder(session, bucket, handle, order);
-        }
-    }
-
-    private void publishAddition(long order, int price) {
-        if (bookListener != null) {
-            bookListener.onOrderAdded(
-                    Order.getListingIndex(order),
-                    Order.getExchangeOrderId(order),
-                    Side.get(Order.getSide(order)),
-                    price,
-                    Order.getOpenQuantity(order));
-        }
-    }
-
-    private void publishReduction(long order, int canceledQuantity) {
-        if (bookListener == null || canceledQuantity == 0) {
-            return;
-        }
-        if (Order.getOpenQuantity(order) == 0) {
-            bookListener.onOrderDeleted(Order.getListingIndex(order), Order.getExchangeOrderId(order));
-        } else {
-            bookListener.onOrderReduced(
-                    Order.getListingIndex(order), Order.getExchangeOrderId(order), canceledQuantity);
-        }
-    }
-
-    private OrderBook getBookView(long order) {
-        return state.books.get(Order.getListingIndex(order));
     }
 
     private static int getUnfilledQuantity(long order, int totalQuantity) {

@@ -1,5 +1,11 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Level;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderIndex;
+import com.wakefield.wex.matching.book.PriceTrie;
+import com.wakefield.wex.matching.snapshot.SnapshotCodec;
+import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
@@ -47,7 +53,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private final List<OrderBook> books = Collections.unmodifiableList(state.books);
     private final Frame entryInput = new Frame();
     private final ReportWriter reports;
-    private final Matcher matcher;
+    private final BookEventPublisher bookEvents = new BookEventPublisher();
     private final MarketControl control;
     private final RequestQueue requests;
     private boolean isClosed;
@@ -58,9 +64,9 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     public MatchingEngine(ReportListener listener) {
         reports = new ReportWriter(listener);
         SweepMeter sweepMeter = new SweepMeter(state, reports);
-        matcher = new Matcher(state, reports, sweepMeter);
+        Matcher matcher = new Matcher(state, reports, bookEvents, sweepMeter);
         MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
-        control = new MarketControl(state, massCanceler, reports);
+        control = new MarketControl(state, massCanceler, reports, bookEvents);
         requests = new RequestQueue(state, matcher, massCanceler, sweepMeter, reports);
     }
 
@@ -253,8 +259,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     }
 
     public void setBookListener(@Nullable BookListener listener) {
-        matcher.setBookListener(listener);
-        control.setBookListener(listener);
+        bookEvents.setListener(listener);
     }
 
     /** Allocates and touches memory for {@code orderCount} resting orders, so that they cause no page faults later. */

@@ -1,5 +1,8 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
@@ -12,15 +15,15 @@ import java.io.IOException;
  */
 public final class OrderBook {
     MarketStatus status = MarketStatus.OPEN;
-    int collarBasisPoints;
+    public int collarBasisPoints;
 
     /** The symbol's own halt, which outlasts a halt or a close of the market. */
-    boolean isHalted;
+    public boolean isHalted;
 
-    boolean isDelisted;
+    public boolean isDelisted;
 
     /** The trade count when the reference price was set. That price applies until the next trade. */
-    long referenceTradeCount;
+    public long referenceTradeCount;
 
     private final int listingIndex;
     private final long symbol;
@@ -128,7 +131,7 @@ public final class OrderBook {
         }
     }
 
-    long getAddress() {
+    public long getAddress() {
         return book;
     }
 
@@ -149,7 +152,7 @@ public final class OrderBook {
         isDetached = true;
     }
 
-    void writeCounters(DataOutput output) throws IOException {
+    public void writeCounters(DataOutput output) throws IOException {
         output.writeLong(getSymbolSequence());
         output.writeLong(getLastEventTimestampNs());
         output.writeInt(lastTradePrice);
@@ -158,7 +161,7 @@ public final class OrderBook {
         output.writeLong(tradeCount);
     }
 
-    void readCounters(DataInput input) throws IOException {
+    public void readCounters(DataInput input) throws IOException {
         Book.setLastEvent(book, input.readLong(), input.readLong());
         lastTradePrice = input.readInt();
         lastTradeQuantity = input.readInt();

@@ -1,5 +1,10 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.PriceTrie;
+import com.wakefield.wex.matching.sweep.LevelScanner;
+import com.wakefield.wex.matching.sweep.SweepMeter;
+import com.wakefield.wex.matching.sweep.SweepPreview;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;

@@ -1,5 +1,7 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
@@ -19,7 +21,7 @@ import org.agrona.UnsafeApi;
  * <p>Fields are stored directly, at the offsets that SBE generates, because the generated encoder reloads and
  * bounds-checks its buffer for each one.
  */
-final class ReportWriter {
+public final class ReportWriter {
 
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
@@ -32,7 +34,7 @@ final class ReportWriter {
     private long requestId;
     private int queuedUs;
 
-    ReportWriter(ReportListener listener) {
+    public ReportWriter(ReportListener listener) {
         this.listener = listener;
     }
 
@@ -40,7 +42,7 @@ final class ReportWriter {
         this.partition = partition;
     }
 
-    long getTimestampNs() {
+    public long getTimestampNs() {
         return timestampNs;
     }
 

@@ -1,5 +1,9 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.BookTable;
+import com.wakefield.wex.matching.book.OrderIndex;
+import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
@@ -14,19 +18,19 @@ import org.agrona.UnsafeApi;
  * An {@code OrderInput} decoded into fields, which are cheaper than the flyweight to read repeatedly. The enumerations
  * keep their wire values, because they may be undefined.
  */
-final class Request {
+public final class Request {
     static final short ENTER = Action.ENTER.value();
-    static final short REPLACE = Action.REPLACE.value();
+    public static final short REPLACE = Action.REPLACE.value();
     static final short CANCEL = Action.CANCEL.value();
     static final short MASS_CANCEL = Action.MASS_CANCEL.value();
-    static final short BUY = Side.BUY.value();
-    static final short SELL = Side.SELL.value();
+    public static final short BUY = Side.BUY.value();
+    public static final short SELL = Side.SELL.value();
     static final short LIMIT = OrderType.LIMIT.value();
     static final short MARKET = OrderType.MARKET.value();
     static final short DAY = TimeInForce.DAY.value();
     static final short FOK = TimeInForce.FOK.value();
 
-    int session;
+    public int session;
     int loginNumber;
     int queuedUs;
     boolean isKnownDuplicate;
@@ -35,23 +39,23 @@ final class Request {
     int firstLoginNumber;
     long requestId;
     long orderId;
-    long firstOrderId;
+    public long firstOrderId;
     long symbol;
-    int price;
+    public int price;
     int quantity;
-    short action;
-    short side;
+    public short action;
+    public short side;
     short orderType;
     short timeInForce;
     short flags;
 
     /** The listing index of {@link #symbol}, which the queue looks up. */
-    int listingIndex;
+    public int listingIndex;
 
     /** The {@link OrderIndex} bucket of {@link #getIndexedOrderId}, which the queue looks up. */
-    long bucket;
+    public long bucket;
 
-    boolean isListed() {
+    public boolean isListed() {
         return listingIndex != BookTable.NOT_LISTED;
     }
 
@@ -61,7 +65,7 @@ final class Request {
     }
 
     /** Returns 1 for an enter and 0 for any other action. */
-    int getEnterBit() {
+    public int getEnterBit() {
         return ((action ^ ENTER) - 1) >>> (Integer.SIZE - 1);
     }
 
@@ -70,7 +74,7 @@ final class Request {
     }
 
     /** Returns the highest key of {@code oppositeSide} at which this enter may trade. */
-    int getLimitKey(long oppositeSide) {
+    public int getLimitKey(long oppositeSide) {
         return orderType == LIMIT ? BookSide.toKey(oppositeSide, price) : PriceTrie.MAX_KEY;
     }
 

@@ -1,5 +1,7 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
+import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderUnpacker;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -12,9 +14,9 @@ import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Collects consecutive requests, so that their memory is prefetched together, and then applies them in order. */
-final class RequestQueue {
+public final class RequestQueue {
     /** Enough to overlap cache misses, and few enough for the prefetched lines to stay in the first-level cache. */
-    static final int CAPACITY = 64;
+    public static final int CAPACITY = 64;
 
     private final Request[] requests = new Request[CAPACITY];
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
@@ -28,7 +30,7 @@ final class RequestQueue {
     private final RequestPrefetcher prefetcher;
     private int requestCount;
 
-    RequestQueue(
+    public RequestQueue(
             MarketState state,
             Matcher matcher,
             MassCanceler massCanceler,

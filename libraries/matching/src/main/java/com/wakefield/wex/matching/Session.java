@@ -1,5 +1,9 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.NativeMemory;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.sweep.SweepDebt;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.SessionRules;
 import java.util.Map;
@@ -9,44 +13,44 @@ import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one session in this partition. */
-final class Session {
-    final int id;
-    int loginNumber;
-    long loginToken;
-    int gracePeriodMs;
-    long highestOrderId;
+public final class Session {
+    public final int id;
+    public int loginNumber;
+    public long loginToken;
+    public int gracePeriodMs;
+    public long highestOrderId;
 
     /** Of the orders that a gateway has refused. One up to this ID and above the mark gets BUSY. */
-    long highestRefusedOrderId;
+    public long highestRefusedOrderId;
 
-    long lastReportSequence;
-    int openOrderCount;
+    public long lastReportSequence;
+    public int openOrderCount;
 
     /** Whether a limit or the kill switch applies, so that the orders of other sessions skip those checks. */
     boolean isRestricted;
 
     /** Until the journal names the member, the session is a member of its own, with a negative ID. */
-    long memberId;
+    public long memberId;
 
     /** The {@link OrderFlags} of self-trade prevention for the orders that choose none. */
     int selfTradeFlags;
 
     @Nullable
-    SessionRules rules;
+    public SessionRules rules;
 
     /** For the sequence number of each recovery notice, that of the report before it. Those in between are unused. */
-    final NavigableMap<Long, Long> survivingSequencesByNotice = new TreeMap<>();
+    public final NavigableMap<Long, Long> survivingSequencesByNotice = new TreeMap<>();
 
-    final LoginHistory loginHistory = new LoginHistory();
-    final MassCancelQueue massCancels = new MassCancelQueue();
-    final SweepDebt sweepDebt = new SweepDebt(1);
+    public final LoginHistory loginHistory = new LoginHistory();
+    public final MassCancelQueue massCancels = new MassCancelQueue();
+    public final SweepDebt sweepDebt = new SweepDebt(1);
 
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;
 
     private int orderListCount;
 
-    Session(int id) {
+    public Session(int id) {
         this.id = id;
         this.memberId = -id;
     }
@@ -65,21 +69,21 @@ final class Session {
     }
 
     /** Returns the self-trade prevention of an incoming order of this session, as {@link OrderFlags}. */
-    int resolveSelfTradeFlags(int orderFlags) {
+    public int resolveSelfTradeFlags(int orderFlags) {
         int chosenFlags = orderFlags & OrderFlags.CANCEL_BOTH;
         return chosenFlags == OrderFlags.NONE ? selfTradeFlags : chosenFlags;
     }
 
     /** Returns the handle of the session's oldest order in a symbol, or {@code NULL}. */
-    int getOldestOrder(int listingIndex) {
+    public int getOldestOrder(int listingIndex) {
         return hasOrderList(listingIndex) ? OrderList.getFirst(getOrderList(listingIndex)) : RecordPool.NULL;
     }
 
-    boolean hasOrderList(int listingIndex) {
+    public boolean hasOrderList(int listingIndex) {
         return listingIndex < orderListCount;
     }
 
-    long getOrderList(int listingIndex) {
+    public long getOrderList(int listingIndex) {
         return orderLists + (long) listingIndex * OrderList.HEADER_BYTES;
     }
 

@@ -3,6 +3,8 @@ package com.wakefield.wex.matching;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.SessionRules;

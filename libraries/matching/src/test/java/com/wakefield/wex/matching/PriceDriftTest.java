@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.matching.book.LevelWindow;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;

@@ -1,5 +1,10 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.prefetch;
 
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.Request;
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.LevelWindow;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;

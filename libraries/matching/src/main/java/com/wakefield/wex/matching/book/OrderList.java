@@ -1,6 +1,6 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
 import org.agrona.UnsafeApi;
 
@@ -10,10 +10,10 @@ import org.agrona.UnsafeApi;
  *
  * <p>Neighbors are written but never read, so a cache miss on one does not stall the pipeline.
  */
-final class OrderList {
-    static final int HEADER_BYTES = 8;
-    static final int FIRST_OFFSET = 0;
-    static final int LAST_OFFSET = 4;
+public final class OrderList {
+    public static final int HEADER_BYTES = 8;
+    public static final int FIRST_OFFSET = 0;
+    public static final int LAST_OFFSET = 4;
 
     // A header has the layout of a pair of links: its next order is the first, and its previous order is the last.
     private static final int NEXT_OFFSET = FIRST_OFFSET;
@@ -25,23 +25,23 @@ final class OrderList {
         UnsafeApi.putLong(header, 0);
     }
 
-    static int getFirst(long header) {
+    public static int getFirst(long header) {
         return UnsafeApi.getInt(header + FIRST_OFFSET);
     }
 
-    static int getLast(long header) {
+    public static int getLast(long header) {
         return UnsafeApi.getInt(header + LAST_OFFSET);
     }
 
-    static int getPrevious(long order, int linksOffset) {
+    public static int getPrevious(long order, int linksOffset) {
         return UnsafeApi.getInt(order + linksOffset + PREVIOUS_OFFSET);
     }
 
-    static int getNext(long order, int linksOffset) {
+    public static int getNext(long order, int linksOffset) {
         return UnsafeApi.getInt(order + linksOffset + NEXT_OFFSET);
     }
 
-    static void append(RecordPool orders, long header, int linksOffset, int handle, long order) {
+    public static void append(RecordPool orders, long header, int linksOffset, int handle, long order) {
         int last = getLast(header);
         UnsafeApi.putInt(order + linksOffset + NEXT_OFFSET, NULL);
         UnsafeApi.putInt(order + linksOffset + PREVIOUS_OFFSET, last);
@@ -49,7 +49,7 @@ final class OrderList {
         UnsafeApi.putInt(getLinks(orders, header, linksOffset, last) + NEXT_OFFSET, handle);
     }
 
-    static void remove(RecordPool orders, long header, int linksOffset, long order) {
+    public static void remove(RecordPool orders, long header, int linksOffset, long order) {
         int next = getNext(order, linksOffset);
         int previous = getPrevious(order, linksOffset);
         UnsafeApi.putInt(getLinks(orders, header, linksOffset, previous) + NEXT_OFFSET, next);
@@ -57,7 +57,7 @@ final class OrderList {
     }
 
     /** Returns the address of an order's links, or {@code header} if {@code handle} is {@code NULL}. */
-    static long getLinks(RecordPool orders, long header, int linksOffset, int handle) {
+    public static long getLinks(RecordPool orders, long header, int linksOffset, int handle) {
         // Selects without a branch: whether an order is at an end of its list is unpredictable.
         long nullMask = (handle - 1L) >> (Long.SIZE - 1);
         return (header & nullMask) | ((orders.getAddress(handle) + linksOffset) & ~nullMask);

@@ -1,6 +1,6 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
 import java.util.concurrent.ThreadLocalRandom;
 import org.agrona.UnsafeApi;
@@ -12,9 +12,9 @@ import org.agrona.UnsafeApi;
  * a time, so there is no rehash pause. The hash is seeded per instance, so a member cannot choose colliding IDs.
  * Nothing iterates over the table, so the seed never affects a report or a snapshot.
  */
-final class OrderIndex {
+public final class OrderIndex {
     private static final int BUCKETS_PER_ORDER = 3;
-    static final int BYTES_PER_ORDER = BUCKETS_PER_ORDER * Integer.BYTES;
+    public static final int BYTES_PER_ORDER = BUCKETS_PER_ORDER * Integer.BYTES;
 
     /** Order IDs that differ only in this many low bits have their buckets in one cache line. */
     private static final int LINE_BITS = 4;
@@ -32,30 +32,30 @@ final class OrderIndex {
 
     private int orderCount;
 
-    OrderIndex(NativeMemory memory, RecordPool orders) {
+    public OrderIndex(NativeMemory memory, RecordPool orders) {
         this.orders = orders;
         buckets = new PagedArray(memory, Integer.BYTES);
         buckets.extendTo(0);
         UnsafeApi.putInt(buckets.getAddress(0), NULL);
     }
 
-    int getOrderCount() {
+    public int getOrderCount() {
         return orderCount;
     }
 
     /** Splits buckets until there are enough for {@code capacity} orders. {@link #add} never does. */
-    void reserveCapacity(int capacity) {
+    public void reserveCapacity(int capacity) {
         while (bucketCount < capacity * BUCKETS_PER_ORDER) {
             splitBucket();
         }
     }
 
     /** Returns the order's handle, or {@code NULL}. */
-    int find(int session, long firstOrderId) {
+    public int find(int session, long firstOrderId) {
         return findInBucket(getBucket(session, firstOrderId), session, firstOrderId);
     }
 
-    int findInBucket(long bucket, int session, long firstOrderId) {
+    public int findInBucket(long bucket, int session, long firstOrderId) {
         int handle = getFirstInBucket(bucket);
         while (handle != NULL) {
             long order = orders.getAddress(handle);
@@ -67,12 +67,12 @@ final class OrderIndex {
         return handle;
     }
 
-    void add(long bucket, int handle, long order) {
+    public void add(long bucket, int handle, long order) {
         link(bucket, handle, order);
         orderCount++;
     }
 
-    void remove(long bucket, int handle, long order) {
+    public void remove(long bucket, int handle, long order) {
         long link = bucket;
         while (UnsafeApi.getInt(link) != handle) {
             link = orders.getAddress(UnsafeApi.getInt(link)) + Order.BUCKET_LINK_OFFSET;
@@ -86,20 +86,20 @@ final class OrderIndex {
         UnsafeApi.putInt(bucket, handle);
     }
 
-    static int getFirstInBucket(long bucket) {
+    public static int getFirstInBucket(long bucket) {
         return UnsafeApi.getInt(bucket);
     }
 
-    static int getNextInBucket(long order) {
+    public static int getNextInBucket(long order) {
         return UnsafeApi.getInt(order + Order.BUCKET_LINK_OFFSET);
     }
 
-    long getBucket(long order) {
+    public long getBucket(long order) {
         return getBucket(Order.getSession(order), Order.getFirstOrderId(order));
     }
 
     /** Returns the address of a key's bucket, which is valid until the next {@link #reserveCapacity}. */
-    long getBucket(int session, long firstOrderId) {
+    public long getBucket(int session, long firstOrderId) {
         long seeded = (firstOrderId >>> LINE_BITS) * orderIdSeed + session * sessionSeed;
         int lineHash = (int) (((seeded ^ (seeded >>> Integer.SIZE)) * MIX_MULTIPLIER) >>> Integer.SIZE);
         int index = (lineHash ^ ((int) firstOrderId & ((1 << LINE_BITS) - 1))) & bucketMask;

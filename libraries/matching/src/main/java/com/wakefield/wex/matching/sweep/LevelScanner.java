@@ -1,11 +1,18 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.sweep;
 
-import static com.wakefield.wex.matching.BookSide.NO_KEY;
+import static com.wakefield.wex.matching.book.BookSide.NO_KEY;
+
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Level;
+import com.wakefield.wex.matching.book.LevelWindow;
+import com.wakefield.wex.matching.book.PriceLevels;
+import com.wakefield.wex.matching.book.PriceTrie;
 
 /** Reads a side's levels in batches, so that a level needs no search of its own and their cache misses overlap. */
-final class LevelScanner {
+public final class LevelScanner {
 
-    static final int MAX_BATCH_SIZE = 128;
+    public static final int MAX_BATCH_SIZE = 128;
 
     private final PriceLevels priceLevels;
     private final PriceTrie trie;
@@ -14,7 +21,7 @@ final class LevelScanner {
     private int scannedLevelCount;
     private int scannedOrderCount;
 
-    LevelScanner(MarketState state) {
+    public LevelScanner(MarketState state) {
         priceLevels = state.levels;
         trie = state.trie;
     }
@@ -24,7 +31,7 @@ final class LevelScanner {
      * {@code limitKey}, or if the levels before it have more than {@code maxOrderCount} orders or are more than
      * {@code maxLevelCount}.
      */
-    int findFillKey(long side, int limitKey, long quantity, int maxOrderCount, int maxLevelCount) {
+    public int findFillKey(long side, int limitKey, long quantity, int maxOrderCount, int maxLevelCount) {
         scannedLevelCount = 0;
         scannedOrderCount = 0;
         long missingQuantity = quantity;
@@ -48,12 +55,12 @@ final class LevelScanner {
     }
 
     /** Returns the number of levels that the last {@link #findFillKey} added up. */
-    int getScannedLevelCount() {
+    public int getScannedLevelCount() {
         return scannedLevelCount;
     }
 
     /** Returns the number of orders in those levels. */
-    int getScannedOrderCount() {
+    public int getScannedOrderCount() {
         return scannedOrderCount;
     }
 
@@ -61,7 +68,7 @@ final class LevelScanner {
      * Loads 1 to {@code maxCount} consecutive levels from {@code startKey}, which must have orders. Returns their
      * number.
      */
-    int loadBatch(long side, int startKey, int maxCount) {
+    public int loadBatch(long side, int startKey, int maxCount) {
         long window = BookSide.getWindow(side);
         return LevelWindow.coversKey(window, startKey)
                 ? loadWindowLevels(window, startKey, maxCount)
@@ -69,7 +76,7 @@ final class LevelScanner {
     }
 
     /** Returns the address of a level of the last batch. */
-    long getLevel(int index) {
+    public long getLevel(int index) {
         return levels[index];
     }
 

@@ -1,9 +1,9 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import org.agrona.UnsafeApi;
 
 /** An array of fixed-size elements in native memory. It grows by a page at a time, so no element ever moves. */
-class PagedArray {
+public class PagedArray {
     private static final int PAGE_SHIFT = 12;
     private static final int ELEMENTS_PER_PAGE = 1 << PAGE_SHIFT;
 
@@ -24,7 +24,7 @@ class PagedArray {
     }
 
     /** Returns the address of the element at {@code index}, which must be addressable. */
-    final long getAddress(int index) {
+    public final long getAddress(int index) {
         return UnsafeApi.getLong(getPageSlot(index >>> PAGE_SHIFT)) + index * elementBytes;
     }
 

@@ -1,37 +1,43 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.sweep;
 
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.Session;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.prefetch.SweepPrefetcher;
 import com.wakefield.wex.protocol.OrderFlags;
 
 /**
  * Computes what an incoming order would do to the opposite side, without changing anything. The fields are the results
  * of the last {@link #simulateSweep}.
  */
-final class SweepPreview {
+public final class SweepPreview {
     /** The orders reached that a mass cancel covers. The pass ends once they exceed {@code maxCount}. */
-    int coveredCount;
+    public int coveredCount;
 
-    long coveredQuantity;
+    public long coveredQuantity;
 
     /** The other orders reached, including those that self-trade prevention would not trade with. */
-    int liveCount;
+    public int liveCount;
 
     /** Whether the order would reach more of those than {@code maxCount}. */
-    boolean exceedsMaxCount;
+    public boolean exceedsMaxCount;
 
-    int filledQuantity;
-    long filledNotional;
+    public int filledQuantity;
+    public long filledNotional;
 
     private final MarketState state;
     private final SweepPrefetcher prefetcher;
     private final SweepMeter meter;
 
-    SweepPreview(MarketState state, SweepPrefetcher prefetcher, SweepMeter meter) {
+    public SweepPreview(MarketState state, SweepPrefetcher prefetcher, SweepMeter meter) {
         this.state = state;
         this.prefetcher = prefetcher;
         this.meter = meter;
     }
 
-    void simulateSweep(Session session, int flags, int quantity, long oppositeSide, int limitKey, int maxCount) {
+    public void simulateSweep(Session session, int flags, int quantity, long oppositeSide, int limitKey, int maxCount) {
         coveredCount = 0;
         coveredQuantity = 0;
         liveCount = 0;

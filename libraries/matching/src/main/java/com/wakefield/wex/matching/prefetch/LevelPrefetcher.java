@@ -1,7 +1,11 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.prefetch;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Level;
+import com.wakefield.wex.matching.book.LevelWindow;
+import com.wakefield.wex.matching.book.PriceTrie;
 import org.agrona.UnsafeApi;
 
 /** Prefetches levels, and optionally an order at one end of each. Every lookup advances by one pointer per round. */

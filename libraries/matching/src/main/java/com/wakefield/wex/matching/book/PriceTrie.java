@@ -1,7 +1,8 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
+import com.wakefield.wex.matching.OrderBook;
 import org.agrona.UnsafeApi;
 
 /**
@@ -20,8 +21,8 @@ import org.agrona.UnsafeApi;
  *      8    64  child references, valid only for those digits
  * </pre>
  */
-final class PriceTrie {
-    static final int NODE_BYTES = 72;
+public final class PriceTrie {
+    public static final int NODE_BYTES = 72;
 
     private static final int KEY_OFFSET = 0;
     private static final int DIGITS_OFFSET = 4;
@@ -31,7 +32,7 @@ final class PriceTrie {
     private static final int HEIGHT_BITS = 3;
     private static final int MAX_HEIGHT = (1 << HEIGHT_BITS) - 1;
 
-    static final int MAX_KEY = (1 << (MAX_HEIGHT * DIGIT_BITS)) - 1;
+    public static final int MAX_KEY = (1 << (MAX_HEIGHT * DIGIT_BITS)) - 1;
 
     private static final long NO_PATH = 0;
 
@@ -49,7 +50,7 @@ final class PriceTrie {
 
     private int lowestDepth;
 
-    PriceTrie(NativeMemory memory) {
+    public PriceTrie(NativeMemory memory) {
         nodes = new RecordPool(memory, NODE_BYTES);
         levels = new RecordPool(memory, Level.BYTES);
     }
@@ -156,7 +157,7 @@ final class PriceTrie {
      * Fills {@code addresses} with up to {@code maxCount} levels from {@code minKey}, which must exist, without reading
      * them. Returns their number.
      */
-    int collectLevels(long rootSlot, int minKey, long[] addresses, int maxCount) {
+    public int collectLevels(long rootSlot, int minKey, long[] addresses, int maxCount) {
         return collectSubtree(UnsafeApi.getInt(rootSlot), minKey, addresses, 0, maxCount);
     }
 
@@ -265,15 +266,15 @@ final class PriceTrie {
         return getSlot(node, digit);
     }
 
-    long getLeaf(int reference) {
+    public long getLeaf(int reference) {
         return levels.getAddress(getHandle(reference));
     }
 
-    long getChildSlot(int reference, int key) {
+    public long getChildSlot(int reference, int key) {
         return getSlot(getNode(reference), getDigit(key, getHeight(reference)));
     }
 
-    long getNode(int reference) {
+    public long getNode(int reference) {
         return nodes.getAddress(getHandle(reference));
     }
 
@@ -281,7 +282,7 @@ final class PriceTrie {
         return reference >>> HEIGHT_BITS;
     }
 
-    static int getHeight(int reference) {
+    public static int getHeight(int reference) {
         return reference & MAX_HEIGHT;
     }
 
@@ -297,7 +298,7 @@ final class PriceTrie {
         return UnsafeApi.getInt(node + DIGITS_OFFSET);
     }
 
-    int findChild(int reference, int key) {
+    public int findChild(int reference, int key) {
         long node = getNode(reference);
         int digit = getDigit(key, getHeight(reference));
         return (getDigits(node) & (1 << digit)) == 0 ? NULL : UnsafeApi.getInt(getSlot(node, digit));

@@ -1,4 +1,4 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import org.agrona.UnsafeApi;
 
@@ -22,11 +22,11 @@ import org.agrona.UnsafeApi;
  *     63     1  flags, as on the wire
  * </pre>
  */
-final class Order {
-    static final int BYTES = 64;
+public final class Order {
+    public static final int BYTES = 64;
     static final int BUCKET_LINK_OFFSET = 0;
-    static final int LEVEL_LINKS_OFFSET = 8;
-    static final int SESSION_LINKS_OFFSET = 16;
+    public static final int LEVEL_LINKS_OFFSET = 8;
+    public static final int SESSION_LINKS_OFFSET = 16;
 
     private static final int PRICE_OFFSET = 4;
     private static final int FIRST_ORDER_ID_OFFSET = 24;
@@ -42,7 +42,7 @@ final class Order {
     private Order() {}
 
     /** Sets the fields that never change. */
-    static void initialize(long order, int session, long firstOrderId, int listingIndex, short side, int flags) {
+    public static void initialize(long order, int session, long firstOrderId, int listingIndex, short side, int flags) {
         UnsafeApi.putLong(order + FIRST_ORDER_ID_OFFSET, firstOrderId);
         UnsafeApi.putInt(order + LISTING_INDEX_OFFSET, listingIndex);
         UnsafeApi.putChar(order + SESSION_OFFSET, (char) session);
@@ -50,63 +50,63 @@ final class Order {
         UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) flags);
     }
 
-    static long getFirstOrderId(long order) {
+    public static long getFirstOrderId(long order) {
         return UnsafeApi.getLong(order + FIRST_ORDER_ID_OFFSET);
     }
 
-    static int getListingIndex(long order) {
+    public static int getListingIndex(long order) {
         return UnsafeApi.getInt(order + LISTING_INDEX_OFFSET);
     }
 
-    static int getSession(long order) {
+    public static int getSession(long order) {
         return UnsafeApi.getChar(order + SESSION_OFFSET);
     }
 
-    static short getSide(long order) {
+    public static short getSide(long order) {
         return UnsafeApi.getByte(order + SIDE_OFFSET);
     }
 
-    static int getFlags(long order) {
+    public static int getFlags(long order) {
         return UnsafeApi.getByte(order + FLAGS_OFFSET);
     }
 
-    static int getPrice(long order) {
+    public static int getPrice(long order) {
         return UnsafeApi.getInt(order + PRICE_OFFSET);
     }
 
-    static void setPrice(long order, int price) {
+    public static void setPrice(long order, int price) {
         UnsafeApi.putInt(order + PRICE_OFFSET, price);
     }
 
-    static long getOrderId(long order) {
+    public static long getOrderId(long order) {
         return UnsafeApi.getLong(order + ORDER_ID_OFFSET);
     }
 
-    static void setOrderId(long order, long orderId) {
+    public static void setOrderId(long order, long orderId) {
         UnsafeApi.putLong(order + ORDER_ID_OFFSET, orderId);
     }
 
-    static long getExchangeOrderId(long order) {
+    public static long getExchangeOrderId(long order) {
         return UnsafeApi.getLong(order + EXCHANGE_ORDER_ID_OFFSET);
     }
 
-    static void setExchangeOrderId(long order, long exchangeOrderId) {
+    public static void setExchangeOrderId(long order, long exchangeOrderId) {
         UnsafeApi.putLong(order + EXCHANGE_ORDER_ID_OFFSET, exchangeOrderId);
     }
 
-    static int getOpenQuantity(long order) {
+    public static int getOpenQuantity(long order) {
         return UnsafeApi.getInt(order + OPEN_QUANTITY_OFFSET);
     }
 
-    static void setOpenQuantity(long order, int quantity) {
+    public static void setOpenQuantity(long order, int quantity) {
         UnsafeApi.putInt(order + OPEN_QUANTITY_OFFSET, quantity);
     }
 
-    static int getFilledQuantity(long order) {
+    public static int getFilledQuantity(long order) {
         return UnsafeApi.getInt(order + FILLED_QUANTITY_OFFSET);
     }
 
-    static void setFilledQuantity(long order, int quantity) {
+    public static void setFilledQuantity(long order, int quantity) {
         UnsafeApi.putInt(order + FILLED_QUANTITY_OFFSET, quantity);
     }
 }

@@ -1,4 +1,4 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import org.agrona.UnsafeApi;
 
@@ -14,9 +14,9 @@ import org.agrona.UnsafeApi;
  *     10     4  first key
  * </pre>
  */
-final class LevelWindow {
+public final class LevelWindow {
     static final int MIN_CAPACITY = 128;
-    static final int MAX_CAPACITY = 1024;
+    public static final int MAX_CAPACITY = 1024;
 
     /** {@link Level#BYTES} rounded up, so that no level spans two cache lines. */
     static final long SLOT_BYTES = 32;
@@ -54,16 +54,16 @@ final class LevelWindow {
         UnsafeApi.putInt(window + START_KEY_OFFSET, key);
     }
 
-    static boolean coversKey(long window, int key) {
+    public static boolean coversKey(long window, int key) {
         return Integer.toUnsignedLong(key - getStartKey(window)) < getCapacity(window);
     }
 
-    static long getLevel(long window, int key) {
+    public static long getLevel(long window, int key) {
         return getArray(window) + getIndex(window, key) * SLOT_BYTES;
     }
 
     /** Returns the address of the word of the bit set that holds {@code key}. */
-    static long getBitSetWord(long window, int key) {
+    public static long getBitSetWord(long window, int key) {
         return getArray(window) - BIT_SET_BYTES + (getIndex(window, key) >>> WORD_SHIFT) * Long.BYTES;
     }
 
@@ -80,7 +80,7 @@ final class LevelWindow {
     }
 
     /** Returns the lowest occupied key that is at least {@code minKey}, or {@link BookSide#NO_KEY}. */
-    static int findCeilingKey(long window, int minKey) {
+    public static int findCeilingKey(long window, int minKey) {
         int endKey = getEndKey(window);
         for (int key = Math.max(minKey, getStartKey(window)); key < endKey; key = (key | (Long.SIZE - 1)) + 1) {
             long bits = UnsafeApi.getLong(getBitSetWord(window, key)) >>> key;

@@ -1,5 +1,9 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.prefetch;
 
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
 import org.agrona.UnsafeApi;
 
 /**

@@ -1,4 +1,4 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import org.agrona.UnsafeApi;
 
@@ -6,24 +6,24 @@ import org.agrona.UnsafeApi;
  * Allocates fixed-size records, identified by 32-bit handles. The most recently freed record is reused first, because
  * it is the most likely to be cached.
  */
-class RecordPool extends PagedArray {
+public class RecordPool extends PagedArray {
     /** The handle of no record. */
-    static final int NULL = 0;
+    public static final int NULL = 0;
 
     /** Leaves the high bits of a handle free for the tag in {@link PriceTrie}. */
-    static final int MAX_RECORD_COUNT = (1 << 28) - 1;
+    public static final int MAX_RECORD_COUNT = (1 << 28) - 1;
 
     private int highestHandle;
     private int firstFreeHandle = NULL;
 
-    RecordPool(NativeMemory memory, int recordBytes) {
+    public RecordPool(NativeMemory memory, int recordBytes) {
         super(memory, recordBytes);
         // Branch-free code computes the address of NULL.
         extendTo(NULL);
     }
 
     /** Returns the handle of an uninitialized record. */
-    final int allocate() {
+    public final int allocate() {
         int handle = firstFreeHandle;
         if (handle == NULL) {
             return allocateUnused();
@@ -33,13 +33,13 @@ class RecordPool extends PagedArray {
     }
 
     /** Recycles a record, overwriting its first four bytes. */
-    final void free(int handle) {
+    public final void free(int handle) {
         UnsafeApi.putInt(getAddress(handle), firstFreeHandle);
         firstFreeHandle = handle;
     }
 
     /** Returns the highest handle that has ever been allocated, or {@link #NULL}. */
-    final int getHighestHandle() {
+    public final int getHighestHandle() {
         return highestHandle;
     }
 

@@ -1,4 +1,4 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Side;
@@ -18,12 +18,12 @@ import org.agrona.UnsafeApi;
  *     68     4  orders added outside the window since it was last positioned
  * </pre>
  */
-final class BookSide {
+public final class BookSide {
     /** The size of the fields in the book's first cache line. */
     static final int BYTES = 20;
 
     /** Greater than every key. */
-    static final int NO_KEY = Integer.MAX_VALUE;
+    public static final int NO_KEY = Integer.MAX_VALUE;
 
     private static final int BEST_KEY_OFFSET = 0;
     private static final int INVERSION_OFFSET = 4;
@@ -39,19 +39,19 @@ final class BookSide {
         UnsafeApi.putShort(side + INVERSION_OFFSET, (short) (orderSide == Side.BUY ? -1 : 0));
     }
 
-    static int getBestKey(long side) {
+    public static int getBestKey(long side) {
         return UnsafeApi.getInt(side + BEST_KEY_OFFSET);
     }
 
-    static void setBestKey(long side, int key) {
+    public static void setBestKey(long side, int key) {
         UnsafeApi.putInt(side + BEST_KEY_OFFSET, key);
     }
 
-    static long getWindow(long side) {
+    public static long getWindow(long side) {
         return side + WINDOW_OFFSET;
     }
 
-    static long getRootSlot(long side) {
+    public static long getRootSlot(long side) {
         return side + ROOT_OFFSET;
     }
 
@@ -64,16 +64,16 @@ final class BookSide {
     }
 
     /** Returns whether an incoming order with {@code limitPrice} trades with this side. */
-    static boolean isCrossedBy(long side, int limitPrice) {
+    public static boolean isCrossedBy(long side, int limitPrice) {
         return getBestKey(side) <= toKey(side, limitPrice);
     }
 
-    static int toKey(long side, int price) {
+    public static int toKey(long side, int price) {
         int centTick = Prices.UNITS_PER_DOLLAR + (price - Prices.UNITS_PER_DOLLAR) / Prices.UNITS_PER_CENT;
         return Math.min(price, centTick) ^ getKeyInversion(side);
     }
 
-    static int toPrice(long side, int key) {
+    public static int toPrice(long side, int key) {
         int tick = key ^ getKeyInversion(side);
         return Math.max(tick, Prices.UNITS_PER_DOLLAR + (tick - Prices.UNITS_PER_DOLLAR) * Prices.UNITS_PER_CENT);
     }

@@ -1,5 +1,6 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
+import com.wakefield.wex.matching.Request;
 import com.wakefield.wex.protocol.codec.Side;
 import org.agrona.UnsafeApi;
 
@@ -17,7 +18,7 @@ import org.agrona.UnsafeApi;
  *     64    64  the sides' rarely used fields
  * </pre>
  */
-final class Book {
+public final class Book {
     static final int BYTES = 128;
 
     private static final int SYMBOL_OFFSET = 0;
@@ -34,33 +35,33 @@ final class Book {
         BookSide.initialize(getSide(book, Request.SELL), Side.SELL);
     }
 
-    static long getSymbol(long book) {
+    public static long getSymbol(long book) {
         return UnsafeApi.getLong(book + SYMBOL_OFFSET);
     }
 
-    static long getSymbolSequence(long book) {
+    public static long getSymbolSequence(long book) {
         return UnsafeApi.getLong(book + SEQUENCE_OFFSET);
     }
 
-    static long getLastEventTimestampNs(long book) {
+    public static long getLastEventTimestampNs(long book) {
         return UnsafeApi.getLong(book + TIMESTAMP_OFFSET);
     }
 
-    static void recordEvent(long book, long timestampNs) {
+    public static void recordEvent(long book, long timestampNs) {
         setLastEvent(book, getSymbolSequence(book) + 1, timestampNs);
     }
 
-    static void setLastEvent(long book, long symbolSequence, long timestampNs) {
+    public static void setLastEvent(long book, long symbolSequence, long timestampNs) {
         UnsafeApi.putLong(book + SEQUENCE_OFFSET, symbolSequence);
         UnsafeApi.putLong(book + TIMESTAMP_OFFSET, timestampNs);
     }
 
     /** Indexes by the low bit of the side's wire value, which avoids an unpredictable branch. */
-    static long getSide(long book, int side) {
+    public static long getSide(long book, int side) {
         return book + SIDES_OFFSET + (side & 1L) * BookSide.BYTES;
     }
 
-    static long getOppositeSide(long book, int side) {
+    public static long getOppositeSide(long book, int side) {
         return getSide(book, ~side);
     }
 }

@@ -1,36 +1,39 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.sweep;
 
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.ReportWriter;
+import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.protocol.MarketRules;
 
 /**
  * Limits the share of the matcher's time that deep sweeps take, for each session and in total. A gateway cannot do
  * this: it would learn the cost of an order only after journaling thousands more.
  */
-final class SweepMeter {
+public final class SweepMeter {
     private final MarketState state;
     private final ReportWriter reports;
 
     /** The most resting orders or levels that one pass of the current request has visited beyond the free ones. */
     private int chargedCount;
 
-    SweepMeter(MarketState state, ReportWriter reports) {
+    public SweepMeter(MarketState state, ReportWriter reports) {
         this.state = state;
         this.reports = reports;
     }
 
     /** Returns the number of resting orders that a request may visit without adding to a debt. */
-    int getFreeCount() {
+    public int getFreeCount() {
         return state.rules.maxSweepOrders() / MarketRules.FREE_SWEEP_DIVISOR;
     }
 
-    void recordPass(int visitedCount) {
+    public void recordPass(int visitedCount) {
         if (visitedCount - getFreeCount() > chargedCount) {
             chargedCount = visitedCount - getFreeCount();
         }
     }
 
     /** Adds the passes since the last call to the debts of {@code session} and of the partition. */
-    void chargeSession(Session session) {
+    public void chargeSession(Session session) {
         if (chargedCount > 0) {
             session.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
             // Over the limit, every pass is short. Charging those would let the debt grow without bound.
@@ -41,7 +44,7 @@ final class SweepMeter {
         }
     }
 
-    boolean isOverLimit(SweepDebt debt) {
+    public boolean isOverLimit(SweepDebt debt) {
         return debt.exceedsLimit(reports.getTimestampNs(), state.rules.maxSweepOrders());
     }
 }

@@ -1,5 +1,6 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
+import com.wakefield.wex.matching.OrderBook;
 import org.agrona.UnsafeApi;
 
 /**
@@ -13,8 +14,8 @@ import org.agrona.UnsafeApi;
  *     20     4  key, only in a {@link PriceTrie}
  * </pre>
  */
-final class Level {
-    static final int BYTES = 24;
+public final class Level {
+    public static final int BYTES = 24;
 
     private static final int QUANTITY_OFFSET = 8;
     private static final int ORDER_COUNT_OFFSET = 16;
@@ -39,7 +40,7 @@ final class Level {
         visitor.onLevel(levelIndex, price, getQuantity(level), getOrderCount(level));
     }
 
-    static long getQuantity(long level) {
+    public static long getQuantity(long level) {
         return UnsafeApi.getLong(level + QUANTITY_OFFSET);
     }
 
@@ -47,7 +48,7 @@ final class Level {
         UnsafeApi.putLong(level + QUANTITY_OFFSET, getQuantity(level) + delta);
     }
 
-    static int getOrderCount(long level) {
+    public static int getOrderCount(long level) {
         return UnsafeApi.getInt(level + ORDER_COUNT_OFFSET);
     }
 
@@ -55,7 +56,7 @@ final class Level {
         UnsafeApi.putInt(level + ORDER_COUNT_OFFSET, getOrderCount(level) + delta);
     }
 
-    static int getKey(long level) {
+    public static int getKey(long level) {
         return UnsafeApi.getInt(level + KEY_OFFSET);
     }
 }

@@ -1,6 +1,17 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.prefetch;
 
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
+
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.Request;
+import com.wakefield.wex.matching.RequestQueue;
+import com.wakefield.wex.matching.Session;
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderIndex;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
 
 /**
  * Loads the cache lines that a batch of requests will need. It changes no state, so a wrong guess only costs time.
@@ -8,9 +19,9 @@ import static com.wakefield.wex.matching.RecordPool.NULL;
  * <p>One request follows a chain of dependent pointers, and waits for memory at each. Here all requests advance by one
  * pointer per round, so that their cache misses overlap.
  */
-final class RequestPrefetcher {
+public final class RequestPrefetcher {
     /** Smaller books stay in the second-level cache, where prefetching only adds work. */
-    static final int MIN_RESTING_ORDER_COUNT = 16_384;
+    public static final int MIN_RESTING_ORDER_COUNT = 16_384;
 
     private static final int MIN_REQUEST_COUNT = 2;
     private static final int MAX_ADDRESSES_PER_REQUEST = 12;
@@ -36,14 +47,14 @@ final class RequestPrefetcher {
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
     private long loadedSum;
 
-    RequestPrefetcher(MarketState state) {
+    public RequestPrefetcher(MarketState state) {
         this.state = state;
         orders = state.orders;
         loads = new PrefetchQueue(state, RequestQueue.CAPACITY * MAX_ADDRESSES_PER_REQUEST);
         levels = new LevelPrefetcher(state.trie, loads, RequestQueue.CAPACITY * MAX_SEARCHES_PER_REQUEST);
     }
 
-    void prefetchRequests(Request[] requests, int requestCount) {
+    public void prefetchRequests(Request[] requests, int requestCount) {
         if (requestCount < MIN_REQUEST_COUNT || state.orderIndex.getOrderCount() < MIN_RESTING_ORDER_COUNT) {
             return;
         }

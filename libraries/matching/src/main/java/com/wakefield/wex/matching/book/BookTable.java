@@ -1,11 +1,11 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import java.util.Arrays;
 import org.agrona.BitUtil;
 
 /** The {@link Book} records by listing index, and an open-addressing table that finds a symbol's listing index. */
-final class BookTable extends PagedArray {
-    static final int NOT_LISTED = -1;
+public final class BookTable extends PagedArray {
+    public static final int NOT_LISTED = -1;
 
     /** Keeps collisions rare, because each one reads another symbol's record. */
     private static final int MIN_SLOTS_PER_SYMBOL = 4;
@@ -15,17 +15,17 @@ final class BookTable extends PagedArray {
     private int[] listingIndexes = {NOT_LISTED};
     private int bookCount;
 
-    BookTable(NativeMemory memory) {
+    public BookTable(NativeMemory memory) {
         super(memory, Book.BYTES);
     }
 
     /** Returns the listing index of {@code symbol}, or {@link #NOT_LISTED}. */
-    int findListingIndex(long symbol) {
+    public int findListingIndex(long symbol) {
         return listingIndexes[findSlot(symbol)];
     }
 
     /** Adds the record of an unlisted {@code symbol} and returns its listing index. */
-    int addBook(long symbol) {
+    public int addBook(long symbol) {
         int listingIndex = bookCount++;
         extendTo(listingIndex);
         Book.initialize(getAddress(listingIndex), symbol);

@@ -1,10 +1,18 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.prefetch;
 
-import static com.wakefield.wex.matching.LevelScanner.MAX_BATCH_SIZE;
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
+import static com.wakefield.wex.matching.sweep.LevelScanner.MAX_BATCH_SIZE;
+
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Level;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.sweep.LevelScanner;
 
 /** Loads the next resting orders of a long sweep, in rounds like those of {@link RequestPrefetcher}. */
-final class SweepPrefetcher {
+public final class SweepPrefetcher {
 
     private static final int MAX_ADDRESSES_PER_ORDER = 5;
 
@@ -19,7 +27,7 @@ final class SweepPrefetcher {
     /** The {@code visitedCount} at which the last batch is used up. */
     private int prefetchedCount;
 
-    SweepPrefetcher(MarketState state) {
+    public SweepPrefetcher(MarketState state) {
         orders = state.orders;
         levels = new LevelScanner(state);
         loads = new PrefetchQueue(state, MAX_BATCH_SIZE * MAX_ADDRESSES_PER_ORDER);
@@ -31,7 +39,7 @@ final class SweepPrefetcher {
      *
      * @param missingQuantity the shares that the incoming order still needs
      */
-    void prefetchOrders(long side, int handle, int visitedCount, int missingQuantity) {
+    public void prefetchOrders(long side, int handle, int visitedCount, int missingQuantity) {
         if (visitedCount == MIN_VISITED_COUNT
                 || (visitedCount > MIN_VISITED_COUNT && visitedCount == prefetchedCount)) {
             int maxCount = Math.min(2 * visitedCount, MAX_BATCH_SIZE);

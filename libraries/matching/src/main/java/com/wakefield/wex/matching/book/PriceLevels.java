@@ -1,7 +1,9 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
-import static com.wakefield.wex.matching.BookSide.NO_KEY;
-import static com.wakefield.wex.matching.RecordPool.NULL;
+import static com.wakefield.wex.matching.book.BookSide.NO_KEY;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
+
+import com.wakefield.wex.matching.OrderBook;
 
 /**
  * Keeps the orders of each {@link BookSide} in price-time priority.
@@ -10,7 +12,7 @@ import static com.wakefield.wex.matching.RecordPool.NULL;
  * enough orders have missed the window, it moves to the best price. An order refers to its level only by price, so
  * moving a level touches none of its orders. The window's position never affects a report or a snapshot.
  */
-final class PriceLevels {
+public final class PriceLevels {
     /** The memory that the windows of all symbols share, within the limits of their capacity. */
     private static final long WINDOW_BUDGET_BYTES = 16 << 20;
 
@@ -29,20 +31,20 @@ final class PriceLevels {
 
     private int newWindowCapacity;
 
-    PriceLevels(NativeMemory memory, RecordPool orders, PriceTrie trie) {
+    public PriceLevels(NativeMemory memory, RecordPool orders, PriceTrie trie) {
         this.memory = memory;
         this.orders = orders;
         this.trie = trie;
     }
 
     /** Sizes the windows that are allocated from now on. */
-    void setSymbolCount(int symbolCount) {
+    public void setSymbolCount(int symbolCount) {
         long capacity = Long.highestOneBit(WINDOW_BUDGET_BYTES / (2 * LevelWindow.SLOT_BYTES * symbolCount));
         newWindowCapacity = (int) Math.max(LevelWindow.MIN_CAPACITY, Math.min(LevelWindow.MAX_CAPACITY, capacity));
     }
 
     /** Returns the address of the level at {@code key}, which must have orders. */
-    long getLevel(long side, int key) {
+    public long getLevel(long side, int key) {
         long window = BookSide.getWindow(side);
         return LevelWindow.coversKey(window, key)
                 ? LevelWindow.getLevel(window, key)
@@ -50,11 +52,11 @@ final class PriceLevels {
     }
 
     /** Returns the handle of the order with the highest priority. The side must not be empty. */
-    int getFirstOrder(long side) {
+    public int getFirstOrder(long side) {
         return OrderList.getFirst(getBestLevel(side));
     }
 
-    long getBestLevel(long side) {
+    public long getBestLevel(long side) {
         long window = BookSide.getWindow(side);
         int key = BookSide.getBestKey(side);
         return LevelWindow.coversKey(window, key)
@@ -63,7 +65,7 @@ final class PriceLevels {
     }
 
     /** Returns the handle of the order after {@code order} in priority, or {@code NULL} past {@code limitKey}. */
-    int findNextOrder(long side, long order, int limitKey) {
+    public int findNextOrder(long side, long order, int limitKey) {
         int handle = OrderList.getNext(order, Order.LEVEL_LINKS_OFFSET);
         if (handle != NULL) {
             return handle;
@@ -73,7 +75,7 @@ final class PriceLevels {
     }
 
     /** Queues an order behind the others at {@code price}. */
-    void addOrder(long side, int handle, long order, int price) {
+    public void addOrder(long side, int handle, long order, int price) {
         int key = BookSide.toKey(side, price);
         long window = BookSide.getWindow(side);
         Order.setPrice(order, price);
@@ -89,13 +91,13 @@ final class PriceLevels {
     }
 
     /** Takes {@code quantity} shares from an order. If none are left, the order leaves its side. */
-    void reduceOrder(long side, long order, int quantity) {
+    public void reduceOrder(long side, long order, int quantity) {
         int key = BookSide.toKey(side, Order.getPrice(order));
         reduceOrder(side, key, getLevel(side, key), order, quantity);
     }
 
     /** Like {@link #reduceOrder(long, long, int)}, for a caller that already has the order's level. */
-    void reduceOrder(long side, int key, long level, long order, int quantity) {
+    public void reduceOrder(long side, int key, long level, long order, int quantity) {
         int openQuantity = Order.getOpenQuantity(order) - quantity;
         Order.setOpenQuantity(order, openQuantity);
         Level.addQuantity(level, -quantity);
@@ -104,7 +106,7 @@ final class PriceLevels {
         }
     }
 
-    int forEachLevel(long side, int maxLevelCount, OrderBook.LevelVisitor visitor) {
+    public int forEachLevel(long side, int maxLevelCount, OrderBook.LevelVisitor visitor) {
         int count = 0;
         int endKey = LevelWindow.getEndKey(BookSide.getWindow(side));
         int key = BookSide.getBestKey(side);
@@ -116,7 +118,7 @@ final class PriceLevels {
     }
 
     /** Passes the address of each order to {@code consumer}, in priority order. */
-    <E extends Exception> void forEachOrder(long side, OrderConsumer<E> consumer) throws E {
+    public <E extends Exception> void forEachOrder(long side, OrderConsumer<E> consumer) throws E {
         for (int key = BookSide.getBestKey(side); key != NO_KEY; key = findNextKey(side, key)) {
             int handle = OrderList.getFirst(getLevel(side, key));
             while (handle != NULL) {
@@ -152,7 +154,7 @@ final class PriceLevels {
     }
 
     /** Returns the lowest occupied key above {@code key}, or {@code NO_KEY}. */
-    int findNextKey(long side, int key) {
+    public int findNextKey(long side, int key) {
         long window = BookSide.getWindow(side);
         int windowKey = LevelWindow.findCeilingKey(window, key + 1);
         if (windowKey != NO_KEY && LevelWindow.coversKey(window, key)) {
@@ -202,7 +204,7 @@ final class PriceLevels {
     }
 
     /** Receives the addresses of orders. */
-    interface OrderConsumer<E extends Exception> {
+    public interface OrderConsumer<E extends Exception> {
         void accept(long order) throws E;
     }
 }

@@ -1,11 +1,11 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.book;
 
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.LongArrayList;
 
 /** Owns the native memory of one engine. Blocks are never freed one by one: their users recycle them. */
-final class NativeMemory implements AutoCloseable {
+public final class NativeMemory implements AutoCloseable {
     private static final long ALIGNMENT = BitUtil.CACHE_LINE_LENGTH;
     private static final long SLAB_BYTES = 4096;
 
@@ -29,7 +29,7 @@ final class NativeMemory implements AutoCloseable {
     }
 
     /** Like {@link #allocate}, but small blocks share cache lines. {@code lengthBytes} must be a multiple of 8. */
-    long allocatePacked(long lengthBytes) {
+    public long allocatePacked(long lengthBytes) {
         if (lengthBytes >= ALIGNMENT) {
             return allocate(lengthBytes);
         }
@@ -42,7 +42,7 @@ final class NativeMemory implements AutoCloseable {
     }
 
     /** Takes the page faults of the next {@code lengthBytes} of blocks now. */
-    void reserve(long lengthBytes) {
+    public void reserve(long lengthBytes) {
         if (lengthBytes > reservedBytes) {
             reservedAddress = allocateFromSystem(lengthBytes);
             reservedBytes = lengthBytes;
@@ -50,7 +50,7 @@ final class NativeMemory implements AutoCloseable {
         }
     }
 
-    long getAllocatedBytes() {
+    public long getAllocatedBytes() {
         return allocatedBytes;
     }
 

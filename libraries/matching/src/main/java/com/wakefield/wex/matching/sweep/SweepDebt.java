@@ -1,4 +1,4 @@
-package com.wakefield.wex.matching;
+package com.wakefield.wex.matching.sweep;
 
 import static com.wakefield.wex.protocol.MarketRules.SWEEP_DEBT_PERIOD_NS;
 
@@ -7,13 +7,13 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /** A leaky bucket of visited orders, which drains by the journal's timestamps. */
-final class SweepDebt {
+public final class SweepDebt {
     private final long sweepsPerPeriod;
     private long orderCount;
     private long timestampNs;
 
     /** The debt falls by {@code sweepsPerPeriod} times the sweep limit in each period. */
-    SweepDebt(int sweepsPerPeriod) {
+    public SweepDebt(int sweepsPerPeriod) {
         this.sweepsPerPeriod = sweepsPerPeriod;
     }
 
@@ -26,17 +26,17 @@ final class SweepDebt {
         timestampNs = nowNs;
     }
 
-    void clear() {
+    public void clear() {
         orderCount = 0;
         timestampNs = 0;
     }
 
-    void write(DataOutput output) throws IOException {
+    public void write(DataOutput output) throws IOException {
         output.writeLong(orderCount);
         output.writeLong(timestampNs);
     }
 
-    void read(DataInput input) throws IOException {
+    public void read(DataInput input) throws IOException {
         orderCount = input.readLong();
         timestampNs = input.readLong();
     }

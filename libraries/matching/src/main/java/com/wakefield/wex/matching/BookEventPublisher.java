@@ -1,0 +1,80 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.codec.Side;
+import org.jspecify.annotations.Nullable;
+
+/** Translates changes of orders and statuses into calls of the {@link BookListener}, if there is one. */
+final class BookEventPublisher {
+    private @Nullable BookListener listener;
+
+    void setListener(@Nullable BookListener listener) {
+        this.listener = listener;
+    }
+
+    void publishAddition(long order) {
+        if (listener != null) {
+            listener.onOrderAdded(
+                    Order.getListingIndex(order),
+                    Order.getExchangeOrderId(order),
+                    Side.get(Order.getSide(order)),
+                    Order.getPrice(order),
+                    Order.getOpenQuantity(order));
+        }
+    }
+
+    void publishExecution(long order, int quantity, long matchId) {
+        if (listener != null) {
+            listener.onOrderExecuted(
+                    Order.getListingIndex(order),
+                    Order.getExchangeOrderId(order),
+                    Order.getPrice(order),
+                    quantity,
+                    matchId);
+        }
+    }
+
+    /** Publishes a reduction or a deletion, or nothing if {@code canceledQuantity} is 0. */
+    void publishReduction(long order, int canceledQuantity) {
+        if (listener == null || canceledQuantity == 0) {
+            return;
+        }
+        if (Order.getOpenQuantity(order) == 0) {
+            publishDeletion(order, Order.getExchangeOrderId(order));
+        } else {
+            listener.onOrderReduced(Order.getListingIndex(order), Order.getExchangeOrderId(order), canceledQuantity);
+        }
+    }
+
+    /** Publishes that the order no longer rests under {@code exchangeOrderId}. */
+    void publishDeletion(long order, long exchangeOrderId) {
+        if (listener != null) {
+            listener.onOrderDeleted(Order.getListingIndex(order), exchangeOrderId);
+        }
+    }
+
+    void publishReplacement(long order, long previousExchangeOrderId) {
+        if (listener != null) {
+            listener.onOrderReplaced(
+                    Order.getListingIndex(order),
+                    previousExchangeOrderId,
+                    Order.getExchangeOrderId(order),
+                    Side.get(Order.getSide(order)),
+                    Order.getPrice(order),
+                    Order.getOpenQuantity(order));
+        }
+    }
+
+    void publishStatus(OrderBook book) {
+        if (listener != null) {
+            listener.onStatusChanged(book);
+        }
+    }
+
+    void publishMarketStatus(MarketStatus status) {
+        if (listener != null) {
+            listener.onMarketStatusChanged(status);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package com.wakefield.wex.matching;
+
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.protocol.codec.Liquidity;
+
+/** Executes a trade: updates both orders and the symbol's counters, and emits the reports and the book event. */
+final class TradeExecutor {
+    private final MarketState state;
+    private final RecordPool orders;
+    private final ReportWriter reports;
+    private final BookEventPublisher bookEvents;
+
+    TradeExecutor(MarketState state, ReportWriter reports, BookEventPublisher bookEvents) {
+        this.state = state;
+        this.orders = state.orders;
+        this.reports = reports;
+        this.bookEvents = bookEvents;
+    }
+
+    /** Trades {@code incoming} with the first order of {@code level}, the best of {@code oppositeSide}. */
+    void executeTrade(Session session, long book, long incoming, long oppositeSide, long level) {
+        int restingHandle = OrderList.getFirst(level);
+        long resting = orders.getAddress(restingHandle);
+        Session restingSession = state.getSession(Order.getSession(resting));
+        int price = Order.getPrice(resting);
+        int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(resting));
+        long matchId = state.assignMatchId();
+
+        state.levels.reduceOrder(oppositeSide, BookSide.getBestKey(oppositeSide), level, resting, quantity);
+        Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
+        Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
+        Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);
+        state.books.get(Order.getListingIndex(resting)).recordTrade(price, quantity);
+        Book.recordEvent(book, reports.getTimestampNs());
+
+        reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED);
+        reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED);
+        bookEvents.publishExecution(resting, quantity, matchId);
+        state.releaseIfClosed(restingSession, state.orderIndex.getBucket(resting), restingHandle, resting);
+    }
+}

@@ -1,0 +1,156 @@
+package com.wakefield.wex.matching.snapshot;
+
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
+
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.Session;
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.codec.Side;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The sessions and their open orders.
+ *
+ * <p>An order is in two lists that are sorted differently, so it appears twice: in full under its session, and as a
+ * reference in its book's queue. Both lists are then restored by appending.
+ */
+final class OrdersSection implements SnapshotSection {
+    private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
+
+    /** Written instead of a session after the last order reference. */
+    private static final int END_OF_QUEUES = 0;
+
+    /** The price of an order that has been read but not yet queued. */
+    private static final int UNQUEUED_PRICE = 0;
+
+    private final MarketState state;
+
+    OrdersSection(MarketState state) {
+        this.state = state;
+    }
+
+    @Override
+    public void write(DataOutput output) throws IOException {
+        List<Session> sessions = state.getSessions();
+        output.writeInt(sessions.size());
+        for (Session session : sessions) {
+            writeSession(output, session);
+        }
+        writeQueues(output);
+    }
+
+    @Override
+    public void read(DataInput input, int formatVersion) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            readSession(input);
+        }
+        readQueues(input);
+    }
+
+    private void writeSession(DataOutput output, Session session) throws IOException {
+        output.writeShort(session.id);
+        output.writeInt(session.loginNumber);
+        output.writeLong(session.loginToken);
+        output.writeLong(session.highestOrderId);
+        output.writeLong(session.lastReportSequence);
+        output.writeInt(session.openOrderCount);
+        for (int listingIndex = 0; session.hasOrderList(listingIndex); listingIndex++) {
+            int handle = session.getOldestOrder(listingIndex);
+            while (handle != NULL) {
+                long order = state.orders.getAddress(handle);
+                writeOrder(output, order);
+                handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
+            }
+        }
+    }
+
+    private void readSession(DataInput input) throws IOException {
+        Session session = state.findOrAddSession(input.readUnsignedShort());
+        session.loginNumber = input.readInt();
+        session.loginToken = input.readLong();
+        session.highestOrderId = input.readLong();
+        session.lastReportSequence = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            readOrder(input, session);
+        }
+    }
+
+    private static void writeOrder(DataOutput output, long order) throws IOException {
+        output.writeInt(Order.getListingIndex(order));
+        output.writeLong(Order.getFirstOrderId(order));
+        output.writeByte(Order.getSide(order));
+        output.writeByte(Order.getFlags(order));
+        output.writeLong(Order.getOrderId(order));
+        output.writeLong(Order.getExchangeOrderId(order));
+        output.writeInt(Order.getOpenQuantity(order));
+        output.writeInt(Order.getFilledQuantity(order));
+    }
+
+    private void readOrder(DataInput input, Session session) throws IOException {
+        int listingIndex = input.readInt();
+        if (listingIndex < 0 || listingIndex >= state.books.size()) {
+            throw new IOException("snapshot has an order with unknown listing index " + listingIndex);
+        }
+        int handle = state.orders.allocate();
+        long order = state.orders.getAddress(handle);
+        long firstOrderId = input.readLong();
+        short side = input.readByte();
+        int flags = input.readByte();
+        Order.initialize(order, session.id, firstOrderId, listingIndex, side, flags);
+        Order.setOrderId(order, input.readLong());
+        Order.setExchangeOrderId(order, input.readLong());
+        Order.setOpenQuantity(order, input.readInt());
+        Order.setFilledQuantity(order, input.readInt());
+        Order.setPrice(order, UNQUEUED_PRICE);
+        state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + 1);
+        state.registerOrder(session, state.orderIndex.getBucket(order), handle, order);
+    }
+
+    private void writeQueues(DataOutput output) throws IOException {
+        for (OrderBook book : state.books) {
+            for (Side side : SIDES) {
+                long bookSide = Book.getSide(book.getAddress(), side.value());
+                state.levels.forEachOrder(bookSide, order -> {
+                    output.writeShort(Order.getSession(order));
+                    output.writeLong(Order.getFirstOrderId(order));
+                    output.writeInt(Order.getPrice(order));
+                });
+            }
+        }
+        output.writeShort(END_OF_QUEUES);
+    }
+
+    private void readQueues(DataInput input) throws IOException {
+        int queuedCount = 0;
+        for (int session = input.readUnsignedShort(); session != END_OF_QUEUES; session = input.readUnsignedShort()) {
+            long firstOrderId = input.readLong();
+            int handle = state.orderIndex.find(session, firstOrderId);
+            long order = state.orders.getAddress(handle);
+            if (handle == NULL || Order.getPrice(order) != UNQUEUED_PRICE) {
+                throw new IOException(
+                        "snapshot queues unknown or repeated order " + firstOrderId + " of session " + session);
+            }
+            state.levels.addOrder(state.getBookSide(order), handle, order, readPrice(input));
+            queuedCount++;
+        }
+        if (queuedCount != state.orderIndex.getOrderCount()) {
+            throw new IOException(
+                    "snapshot queues " + queuedCount + " orders, expected " + state.orderIndex.getOrderCount());
+        }
+    }
+
+    private static int readPrice(DataInput input) throws IOException {
+        int price = input.readInt();
+        if (!Prices.isValid(price)) {
+            throw new IOException("snapshot has an order with invalid price " + price);
+        }
+        return price;
+    }
+}
