@@ -29,6 +29,8 @@
       description="If the login's connection has closed while the gateway held this input: the login's age, at least 1."/>
     <field name="ageUncertaintyMs" id="8" type="OptionalInt32" sinceVersion="3"
       description="How much older than closedAgeMs a copy from another gateway can be."/>
+    <field name="highestSentOrderId" id="9" type="OptionalInt64" sinceVersion="4" description="As in Login."/>
+    <field name="loginFlags" id="10" type="OptionalUint8" sinceVersion="4" description="As in Login."/>
   </sbe:message>
 
   <sbe:message name="OrderInput" id="33">

@@ -14,6 +14,7 @@
       <validValue name="SUPERSEDED">2</validValue>
       <validValue name="WRONG_TRADING_DAY">3</validValue>
       <validValue name="INVALID_RESUME_POSITION">4</validValue>
+      <validValue name="SESSION_IN_USE">5</validValue>
     </enum>
     <enum name="ReportType" encodingType="uint8">
       <validValue name="ACCEPTED">1</validValue>
@@ -37,6 +38,7 @@
       <validValue name="DISCONNECTED">5</validValue>
       <validValue name="MARKET_CLOSED">6</validValue>
       <validValue name="PRICE_COLLAR">7</validValue>
+      <validValue name="OPERATOR_CANCEL">8</validValue>
       <validValue name="UNKNOWN_SYMBOL">10</validValue>
       <validValue name="INVALID_SIDE">11</validValue>
       <validValue name="INVALID_ORDER_TYPE">12</validValue>
@@ -81,9 +83,12 @@
     <field name="cancelOnDisconnectMs" id="4" type="OptionalInt32" sinceVersion="1"/>
     <field name="clientId" id="5" type="OptionalInt64" sinceVersion="3"
       description="Random, and the same in all logins of one run of a program."/>
+    <field name="highestSentOrderId" id="6" type="OptionalInt64" sinceVersion="4"
+      description="No enter or replace up to this ID takes effect for the first time after this login."/>
+    <field name="loginFlags" id="7" type="OptionalUint8" sinceVersion="4" description="See LoginFlags.java."/>
   </sbe:message>
 
-  <sbe:message name="LoginAccepted" id="12">
+  <sbe:message name="LoginAccepted" id="12" description="The payload lists the unconfirmed partitions, as uint16 values.">
     <field name="session" id="1" type="int32"/>
     <field name="partitionCount" id="2" type="uint16"/>
     <field name="streamCount" id="3" type="OptionalInt32" sinceVersion="2" description="The streams of this login."/>
@@ -101,6 +106,8 @@
     <field name="nextReportSequence" id="3" type="int64" description="The first report on this connection."/>
     <field name="session" id="4" type="int32"/>
     <field name="partition" id="5" type="uint16"/>
+    <field name="cancelOnDisconnectMs" id="6" type="OptionalInt32" sinceVersion="4"
+      description="The session's grace period in this partition from now on, or 0 for no cancel on disconnect."/>
   </sbe:message>
 
   <sbe:message name="OrderRequest" id="15">
