@@ -380,6 +380,7 @@
     <message name="BusinessMessageReject" msgtype="j" msgcat="app" otherFields="ignored">
       <field name="RefSeqNum" required="Y" use="ignored"/>
       <field name="RefMsgType" required="Y" use="ignored"/>
+      <field name="BusinessRejectRefID" required="N" use="ignored"/>
       <field name="BusinessRejectReason" required="Y" use="ignored"/>
       <field name="Text" required="Y" use="ignored"/>
     </message>
@@ -867,6 +868,7 @@
     <field number="378" name="ExecRestatementReason" type="INT">
       <value enum="5" description="PARTIAL_DECLINE_OF_ORDERQTY"/>
     </field>
+    <field number="379" name="BusinessRejectRefID" type="STRING"/>
     <field number="380" name="BusinessRejectReason" type="INT">
       <value enum="3" description="UNSUPPORTED_MESSAGE_TYPE"/>
       <value enum="6" description="NOT_AUTHORIZED"/>
@@ -957,6 +959,7 @@
       <value enum="7" description="CANCEL_ALL_ORDERS"/>
     </field>
     <field number="532" name="MassCancelRejectReason" type="CHAR">
+      <value enum="0" description="MASS_CANCEL_NOT_SUPPORTED"/>
       <value enum="1" description="INVALID_OR_UNKNOWN_SECURITY"/>
     </field>
     <field number="533" name="TotalAffectedOrders" type="INT"/>

@@ -320,3 +320,5 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [390](390-earlier-release-backup.md) | fixed | A backup from before the upgrade hides a loss |
 | [391](391-replay-behind-stalled-read.md) | open | Stalled reads of other sessions withhold reports that are in memory |
 | [392](392-login-copy-dated-late.md) | open | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
+| [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
+| [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |

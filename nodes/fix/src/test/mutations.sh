@@ -23,3 +23,11 @@ test=fix.FailoverTest#shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfter
 test=fix.ResentOrderTest#shouldAnswerBusyForALateResendThatKeepsItsSendingTime \
   define_mutation forget-the-age-of-a-fix-resend SessionProtocol \
   'Headers.getResendAgeNs(fields, gapTimeMs)' '0'
+
+# Session protocol
+test=fix.SequenceGapTest#shouldExecuteACancelFromTheGapBeforeConfirmingALogout \
+  define_mutation confirm-a-fix-logout-behind-a-gap SessionProtocol \
+  'msgSeqNum < session.getNextInboundSeqNum()' 'true'
+test=fix.SequenceGapTest#shouldCountAResentSessionMessageOnlyForItsNumber \
+  define_mutation execute-a-resent-fix-session-message SessionProtocol \
+  'isNeverResent(msgType) &&' 'false && isNeverResent(msgType) &&'

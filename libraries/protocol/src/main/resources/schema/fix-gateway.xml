@@ -154,7 +154,7 @@
 
   <!-- The two stored messages cannot grow: their lengths determine the slots of the output log. -->
   <sbe:message name="FixSessionMessage" id="210" description="A sent message that concerns no order.">
-    <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest."/>
+    <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest; NextExpectedMsgSeqNum in a Logon."/>
     <field name="refTagId" id="2" type="int32"/>
     <field name="heartBtInt" id="3" type="int32"/>
     <field name="cancelOnDisconnectMs" id="4" type="int32"/>

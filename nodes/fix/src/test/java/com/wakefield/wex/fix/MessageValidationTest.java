@@ -123,7 +123,10 @@ class MessageValidationTest {
         "35=1|128=FIRM|129=desk|145=NYC, 35=3|115=FIRM|116=desk|144=NYC",
         "35=1|50=trader|142=NYC, 35=3|57=trader|143=NYC",
         "35=0|115=FIRM|116=, 35=3|128=FIRM|371=116|373=4",
-        "35=8|115=FIRM|57=desk, 35=j|128=FIRM|50=desk"
+        "35=8|115=FIRM|57=desk, 35=j|128=FIRM|50=desk",
+        "35=8|115=FIRM|11=A|17=E, 35=j|128=FIRM|379=E",
+        "35=V|262=quotes, 35=j|372=V|379=quotes",
+        "35=AB|11=A, 35=j|372=AB|379=A"
     })
     void shouldReverseTheRouteInARejectAndInItsResend(String message, String expectedReply) {
         member.send(message);

@@ -139,6 +139,90 @@ class SequenceGapTest {
         member.enterOrder("11=B");
     }
 
+    @Test
+    void shouldExecuteACancelFromTheGapBeforeConfirmingALogout() {
+        member.enterOrder("11=A");
+        member.nextSeqNum = 4;
+        member.send("35=5");
+        member.expectMessage("35=2|7=3|16=0");
+        member.expectSilence();
+
+        member.resend(3, "35=F|11=B|41=A");
+
+        member.expectLogout("at the member's request");
+        member.reconnect();
+        member.sendLogon("789=5");
+        member.expectMessage("35=A|34=6|789=6");
+        member.expectMessage("35=8|150=4|11=B");
+    }
+
+    @Test
+    void shouldConfirmALogoutThatAGapFillSkips() {
+        member.nextSeqNum = 4;
+        member.send("35=5");
+        member.expectMessage("35=2|7=2|16=0");
+
+        member.resend(2, "35=4|123=Y|36=5");
+
+        member.expectLogout("at the member's request");
+    }
+
+    @Test
+    void shouldNameTheGapBeforeALogoutOnceTheMemberStopsResending() {
+        member.nextSeqNum = 5;
+        member.send("35=5");
+        member.expectMessage("35=2|7=2|16=0");
+        for (int seqNum = 2; seqNum <= 3; seqNum++) {
+            exchange.runForMs(1_500);
+            member.resend(seqNum, "35=0");
+        }
+        exchange.runForMs(1_800);
+        member.expectSilence();
+
+        member.expectLogout("the messages from MsgSeqNum 4 were not resent");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"35=5", "35=1|112=old", "35=2|7=1|16=0", "35=A|98=0|108=30|554=a", "35=A|98=0|108=30|554=a|141=Y"
+            })
+    void shouldCountAResentSessionMessageOnlyForItsNumber(String message) {
+        member.nextSeqNum = 4;
+
+        member.resend(3, message);
+        member.expectMessage("35=2|7=2|16=0");
+        member.resend(2, message);
+
+        member.expectSilence();
+        member.enterOrder("11=A");
+    }
+
+    @Test
+    void shouldAskForTheGapBeforeALogonWithNextExpectedMsgSeqNumInsteadOfAResendRequest() {
+        member.enterOrder("11=A");
+        member.reconnect();
+        member.nextSeqNum = 4;
+
+        member.sendLogon("789=3");
+
+        member.expectMessage("35=A|789=3");
+        member.expectSilence();
+        member.resend(3, "35=F|11=B|41=A");
+        member.expectMessage("35=8|150=4|11=B");
+    }
+
+    @Test
+    void shouldSendAResendRequestToAnEngineThatIgnoresNextExpectedMsgSeqNum() {
+        member.reconnect();
+        member.nextSeqNum = 3;
+        member.sendLogon("789=2");
+        member.expectMessage("35=A|789=2");
+
+        member.send("35=0");
+
+        member.expectMessage("35=2|7=2|16=0");
+    }
+
     private void queueOrderAndCancelBehindASlowGapFill() {
         member.nextSeqNum = 3;
         member.sendOrder("11=A");

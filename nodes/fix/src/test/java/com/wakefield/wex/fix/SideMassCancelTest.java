@@ -185,7 +185,7 @@ class SideMassCancelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"530=1|55=NONE|54=1, 532=1|5002=10", "530=7|54=3, 5002=106"})
+    @CsvSource({"530=1|55=NONE|54=1, 532=1|5002=10", "530=7|54=3, 532=0|5002=106"})
     void shouldRefuseASymbolOrSideThatNoOrderCanHave(String fields, String expected) {
         member.send("35=q|11=A|" + fields);
 

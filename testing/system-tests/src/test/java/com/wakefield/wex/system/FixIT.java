@@ -99,6 +99,30 @@ class FixIT extends SystemTestBase {
     }
 
     @Test
+    void shouldExecuteQuickFixCancelsFromTheGapsBeforeALogoutAndALogon() throws IOException, ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        String[] settings = {"EnableNextExpectedMsgSeqNum=Y", "LogoutTimeout=60"};
+        try (QuickFixMember dropCopy = logOn("fix-drop-copy-1")) {
+            try (QuickFixMember member = logOn("fix-1", settings)) {
+                String first = member.sendOrderUntilNotBusy("first", Side.BUY, 1);
+                String second = member.sendOrderUntilNotBusy("second", Side.BUY, 1);
+                member.storeUnsentCancel("before Logout", first);
+                member.logOut();
+                WexProcess.waitUntil("the first cancel", () -> countReports(dropCopy, ExecType.CANCELED) == 1);
+                member.storeUnsentCancel("before Logon", second);
+                assertThat(member.getRejectsAndResets()).isEmpty();
+            }
+
+            try (QuickFixMember member = logOn("fix-1", settings)) {
+                WexProcess.waitUntil("the second cancel", () -> countReports(dropCopy, ExecType.CANCELED) == 2);
+                sendBidAndWait(member, "third", ExecType.NEW);
+                assertThat(member.listValues(ExecType.CANCELED, ClOrdID.FIELD)).endsWith("before Logon");
+                assertThat(member.getRejectsAndResets()).isEmpty();
+            }
+        }
+    }
+
+    @Test
     void shouldTradeWithPhiladelphiaAtEveryEndpoint() throws IOException {
         runWex(START_COMMAND + allocatePorts());
         List<JsonNode> gateways = findNodes(hasField("kind", "fix-gateway"));

@@ -8,6 +8,7 @@ import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.transport.Endpoint;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,15 +25,21 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
 import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.SenderCompID;
+import quickfix.field.SendingTime;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
+import quickfix.field.TargetCompID;
 import quickfix.field.TransactTime;
 import quickfix.fix44.NewOrderSingle;
+import quickfix.fix44.OrderCancelRequest;
 
 /** An unmodified QuickFIX/J initiator with the sample configuration of the documentation. */
 final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
@@ -101,6 +108,25 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
         order.set(new OrderQty(quantity));
         order.set(new Price(10));
         session.send(order);
+    }
+
+    /** Stores a cancel under the next MsgSeqNum without sending it, so that the next message reveals a gap. */
+    void storeUnsentCancel(String clOrdId, String origClOrdId) throws IOException {
+        OrderCancelRequest cancel = new OrderCancelRequest(
+                new OrigClOrdID(origClOrdId), new ClOrdID(clOrdId), new Side(Side.BUY), new TransactTime());
+        cancel.set(new Symbol("ACME"));
+        int seqNum = session.getExpectedSenderNum();
+        cancel.getHeader().setString(SenderCompID.FIELD, session.getSessionID().getSenderCompID());
+        cancel.getHeader().setString(TargetCompID.FIELD, session.getSessionID().getTargetCompID());
+        cancel.getHeader().setInt(MsgSeqNum.FIELD, seqNum);
+        cancel.getHeader().setField(new SendingTime());
+        session.getStore().set(seqNum, cancel.toString());
+        session.setNextSenderMsgSeqNum(seqNum + 1);
+    }
+
+    void logOut() {
+        session.logout();
+        WexProcess.waitUntil("the disconnection", () -> !session.hasResponder());
     }
 
     /**

@@ -107,6 +107,9 @@ public final class MessageFormatter {
         if (Booleans.decode(sessionMessage.resetSeqNum())) {
             writer.addBoolean(FIX44Tags.ResetSeqNumFlag, true);
         }
+        if (sessionMessage.refSeqNum() != 0) {
+            writer.addInteger(FIX44Tags.NextExpectedMsgSeqNum, sessionMessage.refSeqNum());
+        }
         if (sessionMessage.cancelOnDisconnectMs() != 0) {
             writer.addInteger(WexTags.CANCEL_ON_DISCONNECT_MS, sessionMessage.cancelOnDisconnectMs());
         }

@@ -45,13 +45,18 @@ final class ReverseRoute {
         return storedText.substring(start);
     }
 
+    /** Returns the stored form of a field that echoes {@code receivedTag}, or "" if that has no usable value. */
+    static String encodeField(int replyTag, Fields received, int receivedTag) {
+        return received.hasSingleValue(receivedTag)
+                        && !received.getValue(receivedTag).containsNul()
+                ? replyTag + "=" + received.getValue(receivedTag) + MessageWriter.SOH
+                : "";
+    }
+
     private static void appendField(StringBuilder route, int replyTag, Fields received, int receivedTag) {
-        if (received.hasSingleValue(receivedTag)
-                && !received.getValue(receivedTag).containsNul()) {
-            String field = replyTag + "=" + received.getValue(receivedTag) + MessageWriter.SOH;
-            if (route.length() + field.length() <= MAX_LENGTH) {
-                route.append(field);
-            }
+        String field = encodeField(replyTag, received, receivedTag);
+        if (route.length() + field.length() <= MAX_LENGTH) {
+            route.append(field);
         }
     }
 }

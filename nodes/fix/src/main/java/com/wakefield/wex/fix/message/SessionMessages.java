@@ -13,8 +13,11 @@ public final class SessionMessages {
 
     private SessionMessages() {}
 
-    public static Frame createLogon(int heartBtInt, boolean resetSeqNum, int cancelOnDisconnectMs) {
+    /** The Logon has no NextExpectedMsgSeqNum if {@code nextExpectedSeqNum} is 0. */
+    public static Frame createLogon(
+            int heartBtInt, boolean resetSeqNum, int cancelOnDisconnectMs, long nextExpectedSeqNum) {
         return toFrame(startMessage(FIX44MsgTypes.Logon, "")
+                .refSeqNum(nextExpectedSeqNum)
                 .heartBtInt(heartBtInt)
                 .resetSeqNum(Booleans.encode(resetSeqNum))
                 .cancelOnDisconnectMs(cancelOnDisconnectMs));
@@ -47,19 +50,25 @@ public final class SessionMessages {
     }
 
     public static Frame createReject(long refSeqNum, Fields rejected, InvalidFieldException cause) {
-        String text = String.valueOf(cause.getMessage());
+        String text = ReverseRoute.encodeRoute(rejected) + cause.getMessage();
         return toFrame(startReject(FIX44MsgTypes.Reject, refSeqNum, rejected, text)
                 .refTagId(cause.getTag())
                 .rejectReason((short) cause.getSessionRejectReason()));
     }
 
     public static Frame createBusinessReject(long refSeqNum, Fields rejected, int reason, String text) {
-        return toFrame(startReject(FIX44MsgTypes.BusinessMessageReject, refSeqNum, rejected, text)
-                .rejectReason((short) reason));
+        String route = ReverseRoute.encodeRoute(rejected);
+        int idTag = BusinessIds.getIdTag(rejected.getMsgTypeText().toString());
+        String id = ReverseRoute.encodeField(FIX44Tags.BusinessRejectRefID, rejected, idTag);
+        // The dictionary requires a Text.
+        boolean idFits = route.length() + id.length() < FixSessionMessageEncoder.textLength();
+        return toFrame(
+                startReject(FIX44MsgTypes.BusinessMessageReject, refSeqNum, rejected, route + (idFits ? id : "") + text)
+                        .rejectReason((short) reason));
     }
 
     private static FixSessionMessageEncoder startReject(char msgType, long refSeqNum, Fields rejected, String text) {
-        return startMessage(msgType, ReverseRoute.encodeRoute(rejected) + text)
+        return startMessage(msgType, text)
                 .refSeqNum(refSeqNum)
                 .refMsgType(truncate(
                         rejected.getMsgTypeText().toString().replace('\0', '?'),

@@ -149,7 +149,11 @@ final class ActiveSession {
         }
         unappliedLogonCount++;
         sendLogonReply(
-                SessionMessages.createLogon(logon.heartBtInt(), logon.resetsSeqNum(), cancelOnDisconnectMs),
+                SessionMessages.createLogon(
+                        logon.heartBtInt(),
+                        logon.resetsSeqNum(),
+                        cancelOnDisconnectMs,
+                        logon.nextExpectedSeqNum() == 0 ? 0 : nextInboundSeqNum),
                 this::onLogonApplied);
         if (cancelOnDisconnectMs != previousMs || stoppedAtLimit) {
             stoppedAtLimit = false;

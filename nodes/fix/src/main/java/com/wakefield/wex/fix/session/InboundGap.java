@@ -36,8 +36,13 @@ final class InboundGap {
         if (highestReceivedSeqNum < expectedSeqNum || requestedEndSeqNum >= expectedSeqNum) {
             return false;
         }
+        startRequest(nowNs);
+        return true;
+    }
+
+    /** Records that the member has been asked for all missing messages. */
+    void startRequest(long nowNs) {
         requestedEndSeqNum = highestReceivedSeqNum;
         resendDeadlineNs = nowNs + RESEND_IDLE_TIMEOUT_NS;
-        return true;
     }
 }

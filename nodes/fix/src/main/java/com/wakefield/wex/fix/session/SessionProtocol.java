@@ -27,6 +27,11 @@ final class SessionProtocol {
 
     private static final long MAX_UNREAD_SECONDS = 15;
 
+    /** How long a Logout behind a gap waits for each resent message. QuickFIX/J waits as long for the confirmation. */
+    private static final long LOGOUT_RESEND_TIMEOUT_NS = SECONDS.toNanos(2);
+
+    private static final String LOGOUT_CONFIRMATION_TEXT = "at the member's request";
+
     private final SessionServer server;
     private final EventLoop loop;
     private final ActiveSession session;
@@ -36,11 +41,15 @@ final class SessionProtocol {
     private final Heartbeats heartbeats;
     private final DeliveryProbe deliveryProbe;
     private final Timer readTimer;
+    private final Timer logoutTimer;
     private final LongPredicate isReplayed;
     private final InboundGap gap = new InboundGap();
     private final InboundQueue queue = new InboundQueue();
     /** The latest SendingTime of a message that has revealed a gap. */
     private long gapTimeMs;
+
+    /** The MsgSeqNum of a Logout that waits for the gap before it, or 0. A gap fill may skip that number. */
+    private long logoutSeqNum;
 
     private long logonSeqNum;
     private long logonTimeMs;
@@ -60,6 +69,8 @@ final class SessionProtocol {
         this.heartbeats = new Heartbeats(loop, session, sender, this::logOut);
         this.deliveryProbe = new DeliveryProbe(server, session, sender);
         this.readTimer = loop.createTimer(this::updateReading);
+        this.logoutTimer = loop.createTimer(() -> logOut("the messages from MsgSeqNum " + session.getNextInboundSeqNum()
+                + " were not resent before the Logout"));
         this.isReplayed = session.getLink()::knowsEarlierRequests;
         session.attach(this);
     }
@@ -82,9 +93,15 @@ final class SessionProtocol {
             session.setNextInboundSeqNum(logon.msgSeqNum() + 1);
             gap.clear();
             queue.clear();
+            logoutSeqNum = 0;
+            logoutTimer.cancel();
         } else {
             queue.add(logon.msgSeqNum(), null, 0);
             gap.onEarlyMessage(logon.msgSeqNum(), false, loop.getNowNs());
+            if (logon.nextExpectedSeqNum() != 0) {
+                // The reply's NextExpectedMsgSeqNum replaces the ResendRequest.
+                gap.startRequest(loop.getNowNs());
+            }
         }
         sender.onLogonReceived(logon.nextExpectedSeqNum());
         session.sendLogon(logon);
@@ -100,9 +117,15 @@ final class SessionProtocol {
             return;
         }
         restartTimeouts();
+        long expectedSeqNum = session.getNextInboundSeqNum();
         receiveMessage(fields, transport.getArrivalNs());
         if (!queue.isEmpty()) {
             processQueuedMessages();
+        }
+        if (logoutSeqNum != 0 && session.getNextInboundSeqNum() > logoutSeqNum) {
+            logOut(LOGOUT_CONFIRMATION_TEXT);
+        } else if (logoutSeqNum != 0 && session.getNextInboundSeqNum() > expectedSeqNum) {
+            logoutTimer.schedule(LOGOUT_RESEND_TIMEOUT_NS);
         }
         requestMissingMessages();
         updateReading();
@@ -142,6 +165,7 @@ final class SessionProtocol {
         heartbeats.stop();
         deliveryProbe.stop();
         readTimer.cancel();
+        logoutTimer.cancel();
         session.detach();
     }
 
@@ -181,11 +205,12 @@ final class SessionProtocol {
     private void sequenceMessage(Fields fields, long msgSeqNum) {
         char msgType = fields.getMsgType();
         // A malformed flag must not throw here, because a message with a Reject takes its number too.
+        boolean isResent = fields.hasValue(FIX44Tags.PossDupFlag, "Y");
         boolean isReset = msgType == FIX44MsgTypes.SequenceReset
                 ? !fields.hasField(FIX44Tags.GapFillFlag) || fields.hasValue(FIX44Tags.GapFillFlag, "N")
-                : msgType == FIX44MsgTypes.Logon && fields.hasValue(FIX44Tags.ResetSeqNumFlag, "Y");
+                : msgType == FIX44MsgTypes.Logon && !isResent && fields.hasValue(FIX44Tags.ResetSeqNumFlag, "Y");
         long expectedSeqNum = session.getNextInboundSeqNum();
-        if (fields.hasValue(FIX44Tags.PossDupFlag, "Y")) {
+        if (isResent) {
             gap.onResentMessage(loop.getNowNs());
         }
         if (isReset) {
@@ -194,7 +219,7 @@ final class SessionProtocol {
             session.setNextInboundSeqNum(msgSeqNum + 1);
             processMessage(msgType, fields, msgSeqNum);
         } else if (msgSeqNum > expectedSeqNum) {
-            gap.onEarlyMessage(msgSeqNum, msgType == FIX44MsgTypes.Heartbeat, loop.getNowNs());
+            gap.onEarlyMessage(msgSeqNum, msgType == FIX44MsgTypes.Heartbeat && !isResent, loop.getNowNs());
             // Both ends would wait for each other if a ResendRequest waited for the gap to close.
             boolean isUrgent = msgType == FIX44MsgTypes.ResendRequest || msgType == FIX44MsgTypes.Logout;
             queue.add(msgSeqNum, isUrgent ? null : fields, arrivalNs);
@@ -219,6 +244,10 @@ final class SessionProtocol {
 
     private void processMessage(char msgType, Fields fields, long msgSeqNum) {
         checkHeader(fields);
+        if (isNeverResent(msgType) && fields.isSet(FIX44Tags.PossDupFlag)) {
+            session.send(null);
+            return;
+        }
         int refusedTag = server.getValidator().validate(fields);
         switch (msgType) {
             case FIX44MsgTypes.Heartbeat -> {
@@ -246,8 +275,32 @@ final class SessionProtocol {
                 session.send(null);
             }
             case FIX44MsgTypes.Logon -> onRepeatedLogon(Logon.parse(fields, refusedTag));
-            case FIX44MsgTypes.Logout -> logOut("at the member's request");
+            case FIX44MsgTypes.Logout -> onLogout(msgSeqNum);
             default -> onApplicationMessage(msgType, fields, msgSeqNum, refusedTag);
+        }
+    }
+
+    /**
+     * FIX replaces these by a gap fill in a resend, and a resent one counts only for its MsgSeqNum. A SequenceReset
+     * that answers a ResendRequest has PossDupFlag in both of its modes.
+     */
+    private static boolean isNeverResent(char msgType) {
+        return switch (msgType) {
+            case FIX44MsgTypes.Logon,
+                    FIX44MsgTypes.Logout,
+                    FIX44MsgTypes.Heartbeat,
+                    FIX44MsgTypes.TestRequest,
+                    FIX44MsgTypes.ResendRequest -> true;
+            default -> false;
+        };
+    }
+
+    private void onLogout(long msgSeqNum) {
+        if (msgSeqNum < session.getNextInboundSeqNum()) {
+            logOut(LOGOUT_CONFIRMATION_TEXT);
+        } else if (logoutSeqNum == 0) {
+            logoutSeqNum = msgSeqNum;
+            logoutTimer.schedule(LOGOUT_RESEND_TIMEOUT_NS);
         }
     }
 

@@ -275,7 +275,7 @@ class ReleasedFormatTest {
     private void applyResetLogon(int session) {
         FixSessionInputEncoder encoder = new FixSessionInputEncoder();
         UnsafeBuffer input = Frame.allocate(
-                encoder, SessionMessages.createLogon(30, true, 0).getBuffer().byteArray());
+                encoder, SessionMessages.createLogon(30, true, 0, 0).getBuffer().byteArray());
         encoder.session(session).nextInboundSeqNum(2);
         shard.applyInput(input);
     }
