@@ -13,7 +13,7 @@
   <description>Publisher, relay, conflation, ITCH and WebSocket.</description>
 
   <properties>
-    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin,*:wex-matching,*:wex-client</allowed.artifacts>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,*:wex-config,*:wex-admin,*:wex-matching,*:wex-client,*:wex-replication</allowed.artifacts>
   </properties>
 
   <dependencies>
@@ -30,6 +30,11 @@
     <dependency>
       <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-matching</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-replication</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -192,3 +192,7 @@ test=ReplicationScenarioTest#shouldKeepAllReportsWhenBothBackupsInstallSnapshots
   '!storage.isIdle()' '!storage.getSyncer().isIdle()' \
   --in BackupRole \
   'state.advanceSavedPosition(journal.getEndPosition());' ''
+
+# Followers
+define_mutation publish-unsaved-entries JournalStream \
+  'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'

@@ -24,10 +24,6 @@ test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReache
   define_mutation keep-an-unreachable-primary GatewayRoutes \
   'replica.startHandover(bestHop - 1);' ''
 
-# Market data
-define_mutation publish-unsaved-entries JournalStream \
-  'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
-
 # Bugs that the simulator has found
 test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
   define_mutation replay-before-the-login-status ReportSender \

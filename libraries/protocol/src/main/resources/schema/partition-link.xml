@@ -7,7 +7,7 @@
   <sbe:message name="ReplicaStatus" id="50" description="From a replica, on connection and on every change.">
     <field name="epoch" id="1" type="int64"/>
     <field name="tradingDay" id="2" type="int32"/>
-    <field name="partition" id="3" type="uint16"/>
+    <field name="partition" id="3" type="uint16" description="Valid only toward a gateway."/>
     <field name="role" id="4" type="ReplicaRole" description="RECOVERING until the replica serves consumers."/>
   </sbe:message>
 

@@ -2,7 +2,7 @@ package com.wakefield.wex.config;
 
 /** What a node listens for on one of its ports. */
 public enum Service {
-    /** On a replica or FIX gateway: the other two of its partition or shard. */
+    /** On a replica or FIX gateway: the other two of its partition or shard, and followers. */
     REPLICATION,
     /** On a replica: gateways and publishers. */
     LINK,

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.follower.FollowerServer;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -46,6 +47,7 @@ final class PeerSet implements Acceptor {
     private final List<Peer> peers;
     private final Map<String, Peer> connectingPeersByUsername = new HashMap<>();
     private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
+    private @Nullable FollowerServer followerServer;
     private boolean closed;
 
     PeerSet(EventLoop loop, ReplicaOptions options, ReplicaState state, Handler handler) {
@@ -59,7 +61,9 @@ final class PeerSet implements Acceptor {
                 .toList();
     }
 
-    void start() {
+    /** Connects to the peers and listens. Followers use the same port, and go to {@code followers}. */
+    void start(FollowerServer followers) {
+        followerServer = followers;
         Credentials credentials = new Credentials(options.getUsername(options.index()), options.secret());
         for (Peer peer : peers) {
             if (peer.getIndex() < options.index()) {
@@ -123,12 +127,15 @@ final class PeerSet implements Acceptor {
 
     @Override
     public @Nullable String findPassword(String username) {
-        return connectingPeersByUsername.containsKey(username) ? options.secret() : null;
+        return connectingPeersByUsername.containsKey(username) || username.equals(FollowerServer.USERNAME)
+                ? options.secret()
+                : null;
     }
 
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
-        return new PeerHandler(requireNonNull(connectingPeersByUsername.get(username)));
+        Peer peer = connectingPeersByUsername.get(username);
+        return peer == null ? requireNonNull(followerServer).accept(connection) : new PeerHandler(peer);
     }
 
     void disconnect(Peer peer, String cause) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.follower.FollowerServer;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.replication.log.OutputLog;
@@ -36,6 +37,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     private final ReplicaProtocol protocol;
     private final ReplicaState state;
     private final PeerSet peerSet;
+    private final FollowerServer followerServer;
     private ReplicaRole servingRole = ReplicaRole.RECOVERING;
     private long servingEpoch;
     private long staleAfterNs;
@@ -56,6 +58,8 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         protocol = new ReplicaProtocol(loop, disk, options, storage, listener, this::stopServing);
         state = protocol.getState();
         peerSet = protocol.getPeerSet();
+        followerServer = new FollowerServer(loop, this, options.day().tradingDay());
+        peerSet.start(followerServer);
         if (conditions.startsRecovered(options) && state.getEpoch() == 0) {
             state.setRole(ReplicaRole.BACKUP);
         }
@@ -139,6 +143,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     public S getDrainedStateMachine() {
         drainPipeline();
         return getStateMachine();
+    }
+
+    public FollowerServer getFollowerServer() {
+        return followerServer;
     }
 
     public OutputLog getOutputLog() {
@@ -352,6 +360,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         servingRole = role;
         servingEpoch = state.getEpoch();
         listener.onServingRoleChange();
+        followerServer.onServingRoleChange();
         return 1;
     }
 

@@ -85,7 +85,6 @@ final class ReplicaProtocol implements PeerSet.Handler {
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
 
         new DeletionDetector(loop, state, peerSet, storage);
-        peerSet.start();
         loop.createTimer(this::onHeartbeatTimer).scheduleRepeating(options.getHeartbeatIntervalNs());
     }
 

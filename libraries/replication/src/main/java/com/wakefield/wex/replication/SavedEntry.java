@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
  * @param epochChecksum of the first entry of its epoch, or {@link JournalIndex#UNKNOWN_CHECKSUM}
  */
 public record SavedEntry(JournalEnd end, int epochChecksum) {
+    public static final SavedEntry NONE = new SavedEntry(JournalEnd.EMPTY, JournalIndex.UNKNOWN_CHECKSUM);
+
     private static final Pattern TEXT =
             Pattern.compile("saved entry of epoch (\\d+) that ends at position (\\d+)(?: \\(epoch checksum (-?\\d+))?");
 

@@ -196,7 +196,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             replica.readPeerInput();
             workCount += applyAndSend(loop.getNowNs());
         }
-        return workCount;
+        return workCount + replica.getFollowerServer().doWork();
     }
 
     private int applyAndSend(long nowNs) {

@@ -2,6 +2,7 @@ package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.follower.JournalFollower;
 import com.wakefield.wex.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.function.Function;

@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.marketdata.itch.ItchCheckpoint;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.replication.follower.JournalCursor;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
 import java.io.DataInput;

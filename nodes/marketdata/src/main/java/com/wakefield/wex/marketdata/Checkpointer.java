@@ -3,13 +3,16 @@ package com.wakefield.wex.marketdata;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.marketdata.CheckpointFile.Header;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.follower.JournalCursor;
+import com.wakefield.wex.replication.follower.JournalFollower;
+import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.DirectoryIds;
@@ -65,7 +68,7 @@ final class Checkpointer {
     private final Worker worker;
     private final MutableDirectBuffer state = new ExpandableDirectByteBuffer();
     private final long directoryId;
-    private final SeenEntry ownStartEntry;
+    private final SavedEntry ownStartEntry;
     private long epoch;
     private int epochChecksum;
     private long lastPosition;
@@ -99,8 +102,8 @@ final class Checkpointer {
         this.epochChecksum = start.header().epochChecksum();
         this.lastPosition = start.header().cursor().position();
         this.ownStartEntry = start.header().directoryId() == directoryId
-                ? new SeenEntry(epoch, lastPosition, epochChecksum)
-                : SeenEntry.NONE;
+                ? new SavedEntry(new JournalEnd(epoch, lastPosition), epochChecksum)
+                : SavedEntry.NONE;
         if (lastPosition == 0 && disk.exists(CheckpointFile.NAME)) {
             deleteCheckpoint();
         }
@@ -110,7 +113,7 @@ final class Checkpointer {
      * Returns the last entry of the loaded checkpoint, if an earlier process took that in the same directory. Files
      * that were copied here may be from a copy of the cluster, and so prove nothing about the journal.
      */
-    SeenEntry getOwnStartEntry() {
+    SavedEntry getOwnStartEntry() {
         return ownStartEntry;
     }
 
@@ -214,10 +217,9 @@ final class Checkpointer {
                 start -> new BackgroundReplay(
                         listener -> new JournalFollower(
                                 loop,
-                                cluster,
-                                node,
+                                new FeedTopology(cluster).createFollowerOptions(node),
                                 start.header().cursor(),
-                                SeenEntry.NONE,
+                                SavedEntry.NONE,
                                 this::rebuildPublisher,
                                 listener),
                         worker,

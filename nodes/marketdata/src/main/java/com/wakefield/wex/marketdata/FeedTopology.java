@@ -4,6 +4,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,17 @@ public final class FeedTopology {
 
     public FeedTopology(ClusterConfig cluster) {
         this.cluster = cluster;
+    }
+
+    /** Returns whom {@code publisher} follows. The publishers of a partition prefer different replicas. */
+    FollowerOptions createFollowerOptions(NodeConfig publisher) {
+        return new FollowerOptions(
+                publisher.name(),
+                cluster.tradingDay(),
+                cluster.getReplicas(publisher.partition()),
+                Service.LINK,
+                cluster.getNodeCredentials(publisher),
+                getPublishers(publisher.partition()).indexOf(publisher));
     }
 
     /**

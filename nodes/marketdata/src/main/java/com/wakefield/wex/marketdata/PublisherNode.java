@@ -17,6 +17,9 @@ import com.wakefield.wex.marketdata.itch.UnfinishedSession;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.follower.JournalCursor;
+import com.wakefield.wex.replication.follower.JournalFollower;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
@@ -78,8 +81,7 @@ public final class PublisherNode implements ManagedNode {
         itchFeed.startSession(recoveryNumber);
         follower = new JournalFollower(
                 loop,
-                cluster,
-                node,
+                new FeedTopology(cluster).createFollowerOptions(node),
                 start,
                 checkpointer.getOwnStartEntry(),
                 checkpointer::rebuildPublisher,
@@ -122,7 +124,10 @@ public final class PublisherNode implements ManagedNode {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
-        registry.register(SeenEntry.QUERY, (operator, query) -> follower.getLastKnownEntry());
+        registry.register(SeenEntry.QUERY, (operator, query) -> {
+            SavedEntry entry = follower.getLastKnownEntry();
+            return new SeenEntry(entry.end().lastEpoch(), entry.end().position(), entry.epochChecksum());
+        });
         registry.register(DeliveryOperations.POLL_ITCH_READERS, (operator, request) -> itchFeed.listReaders());
         registry.register(
                 DeliveryOperations.POLL_BACKLOGS,
@@ -194,7 +199,7 @@ public final class PublisherNode implements ManagedNode {
             if (Recoveries.getRecoveryNumber(epoch) <= recoveryNumber) {
                 return;
             }
-            if (follower.getSeenEntry().position() > 0) {
+            if (follower.getSeenEntry().end().position() > 0) {
                 checkpointer.deleteCheckpoint();
                 throw new RestartRequiredException(
                         "an operator has recovered the partition, so this publisher must rebuild its books");

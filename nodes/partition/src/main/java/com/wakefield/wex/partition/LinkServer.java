@@ -1,7 +1,5 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Frame;
@@ -13,30 +11,18 @@ import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
-import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
-import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
-import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
 import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the gateways and publishers that connect to a replica. A connection's first message says which it is. */
 final class LinkServer implements Acceptor {
-
-    /** Publishers compare the replicas' saved positions, to notice a frozen or lagging source. */
-    private static final long POSITION_INTERVAL_NS = MILLISECONDS.toNanos(50);
-
-    /** A backup whose primary's messages take longer has an old saved position, although they keep arriving. */
-    private static final long MAX_PRIMARY_STATUS_AGE_NS = MILLISECONDS.toNanos(500);
 
     private final EventLoop loop;
     private final ClusterConfig config;
@@ -52,16 +38,10 @@ final class LinkServer implements Acceptor {
     private final CreditController credit = new CreditController();
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
-    private final List<JournalStream> journalStreams = new ArrayList<>();
-    private final Set<Connection> positionWatchers = new LinkedHashSet<>();
-    private final SavedEntriesEncoder positionEncoder = new SavedEntriesEncoder();
     private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
     private int activeLinkCount;
     private int forwarderCount;
     private long deliveredPosition;
-
-    /** The end of the primary's journal at the last broadcast. Another replica may know that all of it is saved. */
-    private long requiredSavedPosition;
 
     LinkServer(
             EventLoop loop,
@@ -83,7 +63,6 @@ final class LinkServer implements Acceptor {
         // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
         loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
-        loop.createTimer(this::broadcastSavedPosition).scheduleRepeating(POSITION_INTERVAL_NS);
     }
 
     /** Returns the journal position up to which reports may have been sent. */
@@ -126,9 +105,6 @@ final class LinkServer implements Acceptor {
                 deliveredPosition = replica.getAppliedPosition();
             }
         }
-        for (int index = 0; index < journalStreams.size(); index++) {
-            workCount += journalStreams.get(index).doWork();
-        }
         return workCount;
     }
 
@@ -144,31 +120,6 @@ final class LinkServer implements Acceptor {
         return new LinkHandler();
     }
 
-    private void broadcastSavedPosition() {
-        positionWatchers.forEach(this::sendSavedPosition);
-        if (isSavedPositionRecent()) {
-            requiredSavedPosition = replica.getPrimaryEndPosition();
-        }
-    }
-
-    /** Publishers take this as proof that they are current. */
-    private void sendSavedPosition(Connection connection) {
-        if (isSavedPositionRecent()) {
-            connection.append(positionEncoder).savedPosition(replica.getSavedPosition());
-        }
-    }
-
-    private boolean isSavedPositionRecent() {
-        ReplicaRole role = replica.getServingRole();
-        boolean hasQuorum = (role == ReplicaRole.PRIMARY && replica.hasBackup())
-                || (role == ReplicaRole.BACKUP
-                        && replica.findPrimaryPeerIndex().isPresent()
-                        && replica.hasPrimaryStatusAfter(loop.getNowNs() - MAX_PRIMARY_STATUS_AGE_NS));
-        // The journal of a new primary can end before requiredSavedPosition.
-        return hasQuorum
-                && replica.getSavedPosition() >= Math.min(requiredSavedPosition, replica.getPrimaryEndPosition());
-    }
-
     private void sendStatus(Connection connection) {
         connection
                 .append(new ReplicaStatusEncoder())
@@ -180,7 +131,7 @@ final class LinkServer implements Acceptor {
 
     private final class LinkHandler implements ConnectionHandler {
         private @Nullable GatewayLink gatewayLink;
-        private @Nullable JournalStream journalStream;
+        private @Nullable ConnectionHandler follower;
         private @Nullable LinkForwarder forwarder;
 
         @Override
@@ -189,30 +140,22 @@ final class LinkServer implements Acceptor {
                 onGatewayFrame(gatewayLink, connection, frame);
             } else if (forwarder != null) {
                 forwarder.forwardToTarget(frame);
-            } else if (journalStream == null && frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
+            } else if (follower != null) {
+                follower.onFrame(connection, frame);
+            } else if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
                 InputReceiver receiver = new InputReceiver(loop, replica, sequencer, stallDetector, loginFilter);
                 gatewayLink = new GatewayLink(loop, replica, connection, linkId, receiver, subscriptions);
                 gatewayLinks.add(gatewayLink);
                 onGatewayFrame(gatewayLink, connection, frame);
-            } else if (journalStream == null && frame.getType() == ForwardLinkDecoder.TEMPLATE_ID) {
+            } else if (frame.getType() == ForwardLinkDecoder.TEMPLATE_ID) {
                 connections.remove(connection);
                 forwarder = new LinkForwarder(loop, config, node, connection, frame.decode(new ForwardLinkDecoder()));
                 forwarderCount++;
-            } else if (journalStream == null && frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
-                journalStream =
-                        new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
-                journalStreams.add(journalStream);
-            } else if (frame.getType() == WatchSavedPositionDecoder.TEMPLATE_ID) {
-                WatchSavedPositionDecoder watch = frame.decode(new WatchSavedPositionDecoder());
-                replica.verifySeenEntry(
-                        new JournalEnd(watch.seenEpoch(), watch.seenPosition()), watch.seenEpochChecksum());
-                positionWatchers.add(connection);
-                sendSavedPosition(connection);
-            } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID && positionWatchers.contains(connection)) {
-                LinkProber.answerProbe(loop, connection, probeReplyEncoder);
             } else {
-                throw frame.createUnexpectedTypeException();
+                connections.remove(connection);
+                follower = replica.getFollowerServer().adoptConnection(connection);
+                follower.onFrame(connection, frame);
             }
         }
 
@@ -220,8 +163,9 @@ final class LinkServer implements Acceptor {
         public void onClose(Connection connection, DisconnectReason reason, String message) {
             connections.remove(connection);
             gatewayRoutes.onClose(connection);
-            positionWatchers.remove(connection);
-            journalStreams.remove(journalStream);
+            if (follower != null) {
+                follower.onClose(connection, reason, message);
+            }
             if (gatewayLink != null) {
                 gatewayLink.unsubscribeAll();
                 gatewayLinks.remove(gatewayLink);

@@ -117,7 +117,9 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private int doWork(long nowNs) {
         sequencer.finishEntry();
         marketMonitor.recordNewCommands();
-        return replica.doWork(nowNs) + linkServer.doWork(nowNs);
+        return replica.doWork(nowNs)
+                + linkServer.doWork(nowNs)
+                + replica.getFollowerServer().doWork();
     }
 
     private void checkJournalIdentity() {

@@ -1,11 +1,8 @@
-package com.wakefield.wex.marketdata;
+package com.wakefield.wex.replication.follower;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.admin.SeenEntry;
-import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -18,11 +15,12 @@ import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalEncoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionEncoder;
+import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
-import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
@@ -33,14 +31,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams a partition's saved journal entries from one replica at a time. It watches the status and the saved position
- * of all three, prefers a backup of the newest epoch so that the primary does no work for market data, and resumes
+ * Streams a replica set's saved journal entries from one replica at a time. It watches the status and the saved
+ * position of all three, prefers a backup of the newest epoch so that the primary does no work for it, and resumes
  * elsewhere at the same position when its source fails or falls behind.
  *
  * <p>A start position comes from a file, which may be of another history. So the follower first reads the entry before
  * it again. Until that has matched, it tells no node that it has seen an entry, except {@code earlierSeenEntry}.
  */
-final class JournalFollower {
+public final class JournalFollower {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
@@ -63,7 +61,7 @@ final class JournalFollower {
     private static final long MISSING_START_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
 
     /** Receives the journal. */
-    interface Listener {
+    public interface Listener {
         /** Handles the next entry. {@code entry} is valid only during the call. */
         void onEntry(LogRecord entry);
 
@@ -81,7 +79,7 @@ final class JournalFollower {
     private final String name;
     private final int tradingDay;
     private final JournalCursor start;
-    private final SeenEntry earlierSeenEntry;
+    private final SavedEntry earlierSeenEntry;
     private final Runnable onStartMismatch;
     private final Listener listener;
     private final Timer checkTimer;
@@ -92,7 +90,6 @@ final class JournalFollower {
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
 
-    // Selects among equally good replicas. It starts at the index of this publisher, to spread publishers over them.
     private int choiceIndex;
     private long highestEpoch;
     private long seenEpoch;
@@ -103,46 +100,44 @@ final class JournalFollower {
     private boolean current;
     private boolean readEnabled = true;
 
-    /** {@code earlierSeenEntry} is what an earlier process of this publisher is known to have seen. */
-    JournalFollower(
+    /** {@code earlierSeenEntry} is what an earlier process of this follower is known to have seen. */
+    public JournalFollower(
             EventLoop loop,
-            ClusterConfig cluster,
-            NodeConfig node,
+            FollowerOptions options,
             JournalCursor start,
-            SeenEntry earlierSeenEntry,
+            SavedEntry earlierSeenEntry,
             Runnable onStartMismatch,
             Listener listener) {
         this.loop = loop;
-        this.name = node.name();
-        this.tradingDay = cluster.tradingDay();
+        this.name = options.name();
+        this.tradingDay = options.tradingDay();
         this.listener = listener;
         this.start = start;
         this.earlierSeenEntry = earlierSeenEntry;
         this.onStartMismatch = onStartMismatch;
         this.position = start.position() - start.entryLength();
-        for (NodeConfig replica : cluster.getReplicas(node.partition())) {
-            links.add(new ReplicaLink(replica, cluster.getNodeCredentials(node)));
+        for (NodeConfig replica : options.replicas()) {
+            links.add(new ReplicaLink(replica, options));
         }
-        this.choiceIndex =
-                new FeedTopology(cluster).getPublishers(node.partition()).indexOf(node);
+        this.choiceIndex = options.choiceIndex();
         this.checkTimer = loop.createTimer(this::checkSource);
         checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
     }
 
-    SeenEntry getSeenEntry() {
-        return new SeenEntry(seenEpoch, isStartVerified() ? position : 0, seenEpochChecksum);
+    public SavedEntry getSeenEntry() {
+        return new SavedEntry(new JournalEnd(seenEpoch, isStartVerified() ? position : 0), seenEpochChecksum);
     }
 
     /** Like {@link #getSeenEntry}, but includes what an earlier process has seen. */
-    SeenEntry getLastKnownEntry() {
-        return isStartVerified() || earlierSeenEntry.epoch() == 0 ? getSeenEntry() : earlierSeenEntry;
+    public SavedEntry getLastKnownEntry() {
+        return isStartVerified() || earlierSeenEntry.end().lastEpoch() == 0 ? getSeenEntry() : earlierSeenEntry;
     }
 
-    boolean isStartVerified() {
+    public boolean isStartVerified() {
         return position >= start.position();
     }
 
-    boolean isCurrent() {
+    public boolean isCurrent() {
         return current;
     }
 
@@ -150,7 +145,7 @@ final class JournalFollower {
      * Pauses or resumes reading. Entries that were already read are still delivered. A paused follower keeps its
      * source, whose silence then means nothing.
      */
-    void setReadEnabled(boolean enabled) {
+    public void setReadEnabled(boolean enabled) {
         readEnabled = enabled;
         lastProgressNs = loop.getNowNs();
         if (source != null) {
@@ -158,7 +153,7 @@ final class JournalFollower {
         }
     }
 
-    void close() {
+    public void close() {
         checkTimer.cancel();
         source = null;
         links.forEach(link -> link.connector.close());
@@ -282,9 +277,9 @@ final class JournalFollower {
 
     private void rejectStart() {
         // The set halts unless a recovery has voided the entry, and until then the checkpoint is the only evidence.
-        if (earlierSeenEntry.epoch() > 0
+        if (earlierSeenEntry.end().lastEpoch() > 0
                 && Recoveries.getRecoveryNumber(highestEpoch)
-                        <= Recoveries.getRecoveryNumber(earlierSeenEntry.epoch())) {
+                        <= Recoveries.getRecoveryNumber(earlierSeenEntry.end().lastEpoch())) {
             dropSource();
             return;
         }
@@ -305,10 +300,10 @@ final class JournalFollower {
         private long answeredProbeNs;
         private boolean awaitsProbeReply;
 
-        ReplicaLink(NodeConfig replica, Credentials credentials) {
+        ReplicaLink(NodeConfig replica, FollowerOptions options) {
             replicaName = replica.name();
-            List<Endpoint> endpoints = List.of(replica.getEndpoint(Service.LINK));
-            connector = new Connector(loop, endpoints, ConnectionOptions.INTERNAL, credentials, this);
+            List<Endpoint> endpoints = List.of(replica.getEndpoint(options.service()));
+            connector = new Connector(loop, endpoints, ConnectionOptions.INTERNAL, options.credentials(), this);
         }
 
         boolean isServing() {
@@ -340,8 +335,8 @@ final class JournalFollower {
             answeredProbeNs = loop.getNowNs();
             connection
                     .append(new WatchSavedPositionEncoder())
-                    .seenEpoch(earlierSeenEntry.epoch())
-                    .seenPosition(earlierSeenEntry.position())
+                    .seenEpoch(earlierSeenEntry.end().lastEpoch())
+                    .seenPosition(earlierSeenEntry.end().position())
                     .seenEpochChecksum(earlierSeenEntry.epochChecksum());
         }
 

@@ -1,6 +1,6 @@
-package com.wakefield.wex.marketdata;
+package com.wakefield.wex.replication.follower;
 
-/** The end of a partition's saved entries at recent times, which converts a journal position into a delay. */
+/** The end of a journal's saved entries at recent times, which converts a journal position into a delay. */
 final class SavedPositionHistory {
     private final long sampleIntervalNs;
     private final long[] positions;

@@ -1,4 +1,4 @@
-package com.wakefield.wex.marketdata;
+package com.wakefield.wex.replication.follower;
 
 import com.wakefield.wex.protocol.LogRecord;
 
@@ -9,10 +9,10 @@ import com.wakefield.wex.protocol.LogRecord;
  * @param entryLength of that entry
  * @param checksum of that entry, which depends on all earlier ones
  */
-record JournalCursor(long epoch, long position, int entryLength, int checksum) {
-    static final JournalCursor START = new JournalCursor(0, 0, 0, 0);
+public record JournalCursor(long epoch, long position, int entryLength, int checksum) {
+    public static final JournalCursor START = new JournalCursor(0, 0, 0, 0);
 
-    static JournalCursor createAfter(LogRecord entry) {
+    public static JournalCursor createAfter(LogRecord entry) {
         return new JournalCursor(entry.getEpoch(), entry.getEndPosition(), entry.getLength(), entry.getChecksum());
     }
 }

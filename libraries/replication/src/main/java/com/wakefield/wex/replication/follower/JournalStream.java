@@ -1,4 +1,4 @@
-package com.wakefield.wex.partition;
+package com.wakefield.wex.replication.follower;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,7 +13,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 
-/** Sends saved entries to one publisher, at that publisher's own pace. */
+/** Sends saved entries to one follower, at that follower's own pace. */
 final class JournalStream {
     private static final int MAX_PENDING_BYTES = 256 * 1024;
 
