@@ -17,18 +17,18 @@ import java.util.zip.GZIPInputStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The resources and checksums come from the matchers of commits d91f78b and fbfc45e. The first journal has trades with
- * the orders of unfinished mass cancels and sells that only the book values above their notional limit, and then random
- * inputs. The second has a case of each difference between rules 2 and 3 before its random inputs.
+ * The resources and checksums come from the matchers of commits d91f78b, fbfc45e and d7052dd. The first journal has
+ * trades with the orders of unfinished mass cancels and sells that only the book values above their notional limit, and
+ * then random inputs. The second has a case of each difference between rules 2 and 3 before its random inputs. The
+ * third is random.
  */
 class FormatCompatibilityTest {
     private static final int INPUT_COUNT_AT_SNAPSHOT = 2_213;
     private static final long REPORTS_CRC = 2_787_744_684L;
-
-    private static final int RULES_2_INPUT_COUNT_AT_SNAPSHOT = 1_145;
-    private static final long RULES_2_REPORTS_CRC = 4_015_503_499L;
 
     private final List<ReportCopy> reports = new ArrayList<>();
 
@@ -42,25 +42,28 @@ class FormatCompatibilityTest {
         assertThat(computeReportsCrc()).isEqualTo(REPORTS_CRC);
     }
 
-    @Test
-    void shouldReplayAJournalOfRulesVersion2ToTheSameReports() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2,4015503499", "3,3032270954"})
+    void shouldReplayAJournalOfALaterReleaseToTheSameReports(int version, long expectedCrc) throws IOException {
         for (InputHandler handler : List.of(engine, new ReferenceExchange(ReportCopy.createRecorder(reports)))) {
             reports.clear();
-            applyInputs(handler, 2, 0, Integer.MAX_VALUE);
+            applyInputs(handler, version, 0, Integer.MAX_VALUE);
 
-            assertThat(computeReportsCrc()).isEqualTo(RULES_2_REPORTS_CRC);
+            assertThat(computeReportsCrc()).isEqualTo(expectedCrc);
         }
     }
 
-    @Test
-    void shouldReachOneStateFromASnapshotOfFormat3AndFromItsJournal() throws IOException {
-        Snapshots.read(engine, readResource("rules-2/snapshot.gz"));
+    @ParameterizedTest
+    @CsvSource({"2,1145", "3,5136"})
+    void shouldReachOneStateFromAReleasedSnapshotAndFromItsJournal(int version, int inputCountAtSnapshot)
+            throws IOException {
+        Snapshots.read(engine, readResource("rules-" + version + "/snapshot.gz"));
         assertThat(engine.hasUnfinishedMassCancel()).isTrue();
-        applyInputs(engine, 2, RULES_2_INPUT_COUNT_AT_SNAPSHOT, Integer.MAX_VALUE);
+        applyInputs(engine, version, inputCountAtSnapshot, Integer.MAX_VALUE);
 
         List<ReportCopy> expectedReports = new ArrayList<>();
         try (MatchingEngine replayed = new MatchingEngine(ReportCopy.createRecorder(expectedReports))) {
-            applyInputs(replayed, 2, 0, Integer.MAX_VALUE);
+            applyInputs(replayed, version, 0, Integer.MAX_VALUE);
             assertThat(expectedReports).endsWith(reports.toArray(ReportCopy[]::new));
             assertThat(Snapshots.write(engine)).isEqualTo(Snapshots.write(replayed));
         }

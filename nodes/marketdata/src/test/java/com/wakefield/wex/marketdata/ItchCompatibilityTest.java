@@ -16,12 +16,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The journals are the matcher's fixtures of the two releases. The expected values come from commits d91f78b and
- * fbfc45e.
+ * The journals are the matcher's fixtures of the releases. The expected values come from commits d91f78b, fbfc45e and
+ * d7052dd.
  */
 class ItchCompatibilityTest {
     @ParameterizedTest
-    @CsvSource({"1,4609,169912233", "2,5235,3096151014"})
+    @CsvSource({"1,4609,169912233", "2,5235,3096151014", "3,6479,1306498260"})
     void shouldSendTheReleasedBytesForAReleasedJournal(int version, int expectedCount, long expectedCrc)
             throws IOException {
         Path path = Path.of("../../libraries/matching/src/test/resources/rules-" + version, "inputs.gz");

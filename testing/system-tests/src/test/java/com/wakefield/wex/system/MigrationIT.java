@@ -21,7 +21,7 @@ class MigrationIT extends SystemTestBase {
 
     @Test
     void shouldOpenEverythingThatTheReleaseStoredAlthoughTheMigrationIsInterrupted() throws IOException {
-        extractFixture("first-release.tar.zst");
+        extractFixture("first-release.tar.zst", 3000);
         // The first release could record a wrong day for a replica.
         TextFiles.write(workingDirectory.resolve("D/data/replica-0-1/trading-day"), "20270108\n");
 
@@ -31,7 +31,14 @@ class MigrationIT extends SystemTestBase {
 
     @Test
     void shouldOpenEverythingThatTheSecondReleaseStored() throws IOException {
-        extractFixture("second-release.tar.zst");
+        extractFixture("second-release.tar.zst", 3000);
+
+        assertOpensWhole("D/days/20270109", LocalDate.of(2027, 1, 12), () -> {});
+    }
+
+    @Test
+    void shouldOpenEverythingThatTheThirdReleaseStored() throws IOException {
+        extractFixture("third-release.tar.zst", 19_000);
 
         assertOpensWhole("D/days/20270109", LocalDate.of(2027, 1, 12), () -> {});
     }
@@ -68,18 +75,18 @@ class MigrationIT extends SystemTestBase {
         assertThat(NodeLogs.mergeTails(workingDirectory)).doesNotContain("damaged");
     }
 
-    private void extractFixture(String fileName) throws IOException {
+    private void extractFixture(String fileName, int basePort) throws IOException {
         Path tarFile = workingDirectory.resolve("fixture.tar");
         try (InputStream input = new ZstdInputStream(Files.newInputStream(FIXTURES.resolve(fileName)))) {
             Files.copy(input, tarFile);
         }
         Programs.runCommand(new ProcessBuilder("tar", "-xf", tarFile.toString()).directory(workingDirectory.toFile()));
         Files.delete(tarFile);
-        int portOffset = reservePorts() - 3000;
+        int portOffset = reservePorts() - basePort;
         Path clusterFile = workingDirectory.resolve("D/cluster.toml");
         TextFiles.write(
                 clusterFile,
-                Pattern.compile("\\b30\\d\\d\\b")
+                Pattern.compile("\\b" + basePort / 100 + "\\d\\d\\b")
                         .matcher(TextFiles.read(clusterFile))
                         .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset)));
     }

@@ -18,19 +18,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleasedClientIT extends SystemTestBase {
     private static final Path FIXTURE = Path.of("src/test/resources/released-client");
 
-    @ParameterizedTest
-    @ValueSource(strings = {"d91f78b", "fbfc45e"})
+    @Test
     @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void shouldServeTheClientLibraryOfARelease(String commit) throws IOException {
+    void shouldServeTheClientLibraryOfTheLastRelease() throws IOException {
         createCluster(TINY_CLUSTER + " --set max_sweep_orders=2");
-        Process member = startMember(loadClusterConfig(), commit);
+        Process member = startMember(loadClusterConfig());
 
         try (BufferedReader output = member.inputReader(UTF_8)) {
             assertThat(output.readLine())
@@ -58,13 +56,13 @@ class ReleasedClientIT extends SystemTestBase {
         }
     }
 
-    private static Process startMember(ClusterConfig config, String commit) throws IOException {
+    private static Process startMember(ClusterConfig config) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "-Dslf4j.internal.verbosity=ERROR",
                 "-cp",
-                FIXTURE.resolve("wex-client-" + commit + ".jar") + File.pathSeparator + listThirdPartyJars(),
+                FIXTURE.resolve("wex-client-d7052dd.jar") + File.pathSeparator + listThirdPartyJars(),
                 FIXTURE.resolve("ReleasedMember.java").toString(),
                 config.getNodes(NodeKind.GATEWAY)
                         .get(0)

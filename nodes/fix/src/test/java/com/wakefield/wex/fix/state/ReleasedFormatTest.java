@@ -34,9 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The files in format-2 and format-3 are from the first and the second release: a shard's journal, its snapshot while
- * three requests are pending, and the messages that it stored. Each journal has the inputs whose results differ in
- * later formats.
+ * The files in format-2, format-3 and format-4 are from the three releases: a shard's journal, its snapshot while three
+ * requests are pending, and the messages that it stored. Each journal has the inputs whose results differ in later
+ * formats.
  */
 class ReleasedFormatTest {
     private static final int BUYER = 3;
@@ -47,7 +47,8 @@ class ReleasedFormatTest {
 
     private enum Release {
         FIRST("format-2", 51_099, 8_230_837_124_873_060_626L),
-        SECOND("format-3", 54_104, -9_014_547_535_460_778_766L);
+        SECOND("format-3", 54_104, -9_014_547_535_460_778_766L),
+        THIRD("format-4", 94_010, 6_039_823_356_072_132_301L);
 
         private final String directory;
         private final int snapshotPosition;
@@ -73,7 +74,7 @@ class ReleasedFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FIRST,false", "FIRST,true", "SECOND,false", "SECOND,true"})
+    @CsvSource({"FIRST,false", "FIRST,true", "SECOND,false", "SECOND,true", "THIRD,false", "THIRD,true"})
     void shouldReplayTheJournalToTheSameMessages(Release release, boolean takesSnapshot) throws IOException {
         replayJournal(release, takesSnapshot);
 
@@ -128,7 +129,7 @@ class ReleasedFormatTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"FIRST", "SECOND"})
     void shouldDeliverAFillFromBeforeTheUpgradeOnceAfterAReset(Release release) throws IOException {
         replayJournal(release, true);
         long sequence = requireNonNull(shard.getState().findSession(BUYER))
@@ -177,7 +178,7 @@ class ReleasedFormatTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"FIRST", "SECOND"})
     void shouldCopyTheEventsThatPrecededADropCopyOfAnEarlierRelease(Release release) throws IOException {
         replayJournal(release, false);
         applyAcceptance(BUYER, 1);
@@ -195,7 +196,7 @@ class ReleasedFormatTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"FIRST", "SECOND"})
     void shouldTellADropCopyWhichReportsWereVoidedBeforeTheUpgrade(Release release) throws IOException {
         replayJournal(release, false);
         applyAcceptance(BUYER, 1);
