@@ -262,7 +262,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [331](331-reader-disconnects-during-wait.md) | fixed | A lagging native reader counts as complete once it disconnects |
 | [332](332-replay-fills-output-backlog.md) | fixed | A replay deposes the FIX primary if all nodes sync slowly |
 | [333](333-cold-election-adopts-a-copy.md) | fixed | A cold election adopts the journal of a copy of the cluster |
-| [334](334-archive-root-unmounted-at-first-use.md) | open for past days, and for a day that outgrows its share of the data disk | Segments move under an `archive_root` that is not mounted at its first use |
+| [334](334-archive-root-unmounted-at-first-use.md) | fixed | Segments move under an `archive_root` that is not mounted at its first use |
 | [335](335-removed-partition-failed-publisher.md) | fixed | A day with fewer partitions cuts off the reader of a failed publisher |
 | [336](336-full-read-ages-next-order.md) | fixed | After a read of exactly 4,096 bytes, the next order gets BUSY |
 | [337](337-member-setting-reaches-fix-link.md) | fixed | A member's new default cancels the orders of a connected FIX session |
@@ -293,7 +293,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [362](362-recovery-hides-the-loss.md) | open if the set had a second cold start after the restore, where the operator can confirm the right position, or if all its replicas were rebuilt since | A recovery misses a loss whose epoch numbers were used again |
 | [363](363-side-cancel-in-mid-replay.md) | fixed | A mass cancel with a Side that finds no order in mid-replay waits for another partition |
 | [364](364-notices-omit-lost-reports.md) | open | A notice cannot name lost reports whose numbers a kept report has |
-| [365](365-repeat-removes-partition-without-publishers.md) | open | A repeated `next-day` removes a partition without ending its ITCH session |
+| [365](365-repeat-removes-partition-without-publishers.md) | fixed | A repeated `next-day` removes a partition without ending its ITCH session |
 | [366](366-commands-retry-after-the-end.md) | fixed | Commands after the end of the day wait for their whole timeout |
 | [367](367-resumed-gateway-accepts-revoked-password.md) | fixed | A resumed gateway lets a revoked password trade |
 | [368](368-drop-copy-order-after-source-stops-serving.md) | fixed | A live drop copy gets a symbol's events out of order after its source has stopped serving |
@@ -322,3 +322,4 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [392](392-login-copy-dated-late.md) | open | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
+| [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |

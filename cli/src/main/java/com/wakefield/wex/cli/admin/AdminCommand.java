@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.admin;
 import com.wakefield.wex.cli.maintenance.AddNodeCommand;
 import com.wakefield.wex.cli.maintenance.DrainCommand;
 import com.wakefield.wex.cli.maintenance.HandoverCommand;
+import com.wakefield.wex.cli.maintenance.InitArchiveCommand;
 import com.wakefield.wex.cli.maintenance.RecoverPartitionCommand;
 import com.wakefield.wex.cli.maintenance.ReplaceCommand;
 import com.wakefield.wex.cli.maintenance.RestartCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
             RestartCommand.class,
             AddNodeCommand.class,
             ReplaceCommand.class,
+            InitArchiveCommand.class,
             RecoverPartitionCommand.class,
             CommandLine.HelpCommand.class,
         })

@@ -89,6 +89,12 @@ final class NextDayCommand extends TopologyCommand {
                     "How long to wait for readers that lack output of the ending day (default: ${DEFAULT-VALUE}).")
     private int deliveryTimeoutSeconds;
 
+    @Option(
+            names = "--discard-itch-sessions",
+            description =
+                    "Removes partitions whose publishers are all down. Their ITCH sessions get no End of Session.")
+    private boolean discardsItchSessions;
+
     @Override
     protected boolean acceptsLaterDay() {
         return true;
@@ -202,11 +208,11 @@ final class NextDayCommand extends TopologyCommand {
                             + "; repeat the command, which waits again and then discards that output:"
                             + MatcherStatuses.formatLines(result.problems()));
         }
-        if (!poller.listUnservedPartitions().isEmpty() && !isRepeat) {
+        if (!poller.listUnservedPartitions().isEmpty() && !discardsItchSessions) {
             throw new IllegalStateException("the next day has not begun, because it removes partitions "
                     + poller.listUnservedPartitions()
-                    + ", and none of their publishers answers. Start one and let its ITCH readers finish, or omit"
-                    + " --partitions. Then repeat the command, which otherwise discards the rest of those sessions");
+                    + ", and none of their publishers answers. Start one and let its ITCH readers finish, omit"
+                    + " --partitions, or give up the rest of those sessions with --discard-itch-sessions");
         }
         List<String> unconfirmedReaders = poller.listUnconfirmedReaders();
         if (!unconfirmedReaders.isEmpty()) {

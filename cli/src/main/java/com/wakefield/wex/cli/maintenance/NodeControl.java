@@ -12,6 +12,7 @@ import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.Announcement;
 import com.wakefield.wex.server.MaintenanceOperations.Decision;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
+import com.wakefield.wex.server.StartCheck;
 import com.wakefield.wex.transport.Node.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,16 @@ final class NodeControl {
     /** Returns the reply of each of {@code nodes}, or throws an {@link OperationException} if one has none. */
     Map<NodeConfig, NodeState> callAll(List<NodeConfig> nodes, Operation<Empty, NodeState> operation) {
         return requireAll(client.callNodes(nodes, operation, new Empty()));
+    }
+
+    /** Throws an {@link IllegalStateException} unless each of {@code nodes} confirms that it could start again. */
+    void requireRestartable(List<NodeConfig> nodes) {
+        requireAll(client.callNodes(nodes, StartCheck.QUERY, new Empty())).forEach((node, check) -> {
+            if (!check.errors().isEmpty()) {
+                throw new IllegalStateException(node.name() + " keeps running, because it could not start again: "
+                        + check.errors().get(0));
+            }
+        });
     }
 
     private static <R> Map<NodeConfig, R> requireAll(NodeReplies<R> result) {

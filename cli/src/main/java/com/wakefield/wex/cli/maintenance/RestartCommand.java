@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         name = "restart",
         description = {
             "Restarts the selected nodes, or all nodes, in turn while trading continues.",
+            "Nothing is restarted if a node could not start again with its host's configuration, TLS files or archive.",
             "Each node drains and exits with status 75. Its supervisor starts it again; this command does if 'wex"
                     + " cluster start' started it. The command stops at the first node that does not become ready."
         })
@@ -53,6 +54,7 @@ public final class RestartCommand extends AdminSubcommand {
         try {
             DetachedNodes unfinished = localNodes.findUnfinishedRestarts();
             control.startNodes(unfinished, (node, state) -> !state.leaving(), startTimeout.getTimeout());
+            control.requireRestartable(selected);
             for (List<NodeConfig> step : planSteps(config, control.callAll(selected, MaintenanceOperations.STATE))) {
                 List<NodeConfig> remaining = new ArrayList<>(step);
                 while (!remaining.isEmpty()) {

@@ -88,6 +88,10 @@ public final class ConfigService {
         runningNode = node;
     }
 
+    public NodeConfig getRunningNode() {
+        return runningNode;
+    }
+
     /** Runs {@code callback} once the applier has been given every change that was complete before this call. */
     public void refreshConfig(Runnable callback) {
         poller.requestPoll(callback);

@@ -43,6 +43,11 @@ public record NodeCheck(boolean hasSameIdentity, List<String> listenErrors) {
         } catch (InputException e) {
             throw new OperationException("invalid configuration: " + e.getMessage(), e);
         }
+        return checkClusterFile(file, directory, node);
+    }
+
+    /** Checks {@code file} for {@code node}, which has started on {@code directory}. */
+    public static NodeCheck checkClusterFile(ClusterFile file, ClusterDirectory directory, NodeConfig node) {
         List<String> listenErrors = new ArrayList<>();
         for (Service service : node.ports().keySet()) {
             try {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication;
 
-import com.wakefield.wex.replication.log.ArchiveCopies;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.SegmentArchiver;
@@ -138,10 +137,6 @@ final class DataRollover {
 
     private static void copyTree(DiskTree source, DiskTree target) {
         for (String name : listEntries(source)) {
-            if (ArchiveCopies.isCopy(name)) {
-                // Nothing would ever delete the copies of a past day.
-                continue;
-            }
             boolean isLinked = source.tryLink(name, target);
             if (isLinked
                     && (name.equals(SegmentArchiver.DIRECTORY_NAME) || name.equals(ArchiveLocation.getName(source)))) {

@@ -36,6 +36,11 @@ final class AdminService implements AutoCloseable {
     AdminService(ConfigStore store, ConfigVersion storedVersion, NodeConfig node) {
         server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
         configService = new ConfigService(loop, server, store, storedVersion, node, this::applyVersion);
+        server.createRegistry(Runnable::run)
+                .registerAsync(
+                        StartCheck.QUERY,
+                        (operator, request) -> CompletableFuture.supplyAsync(
+                                () -> StartCheck.checkNode(storedVersion.directory(), configService.getRunningNode())));
         new Thread(this::runLoop, "admin").start();
     }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.replication.log.ArchiveCopies;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -62,7 +61,6 @@ final class ArchiveLink {
      * the replica starts: without its archived segments, it would create empty ones that hide them.
      */
     void attachArchive() {
-        removeLinkIfHiddenByMount();
         ArchiveLocation.requireMounted(disk);
         try {
             if (Files.exists(link) && root.isPresent()) {
@@ -102,10 +100,8 @@ final class ArchiveLink {
         try {
             IdentityFile.read(disk).ifPresent(identity -> detectInheritedVolume(identity.day()));
             if (root.isPresent()) {
-                root.get().requireMounted();
+                root.get().requireMounted(link);
             }
-            // Read before the archive is checked, because a mount hides both.
-            boolean isUnconfirmed = root.filter(ArchiveRoot::isUnconfirmed).isPresent();
             if (Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
                 ArchiveLocation.requireMounted(disk);
                 if (!Files.isSymbolicLink(link) && !FileSystemDisk.isMountPoint(link)) {
@@ -116,11 +112,9 @@ final class ArchiveLink {
                     writeOwner(link);
                 }
                 ArchiveLocation.recordUse(disk, true);
-                ArchiveLocation.recordUnconfirmed(disk, isUnconfirmed);
                 return Optional.empty();
             }
             ArchiveLocation.recordUse(disk, false);
-            ArchiveLocation.recordUnconfirmed(disk, isUnconfirmed);
             // An empty data directory must neither adopt nor overwrite the segments of another journal.
             Optional<Path> parent = root.isPresent() ? root.map(ArchiveRoot::nodeDirectory) : findInheritedVolume();
             return parent.isPresent() ? Optional.of(createArchive(parent.get())) : Optional.empty();
@@ -148,16 +142,6 @@ final class ArchiveLink {
             LOG.info("linked {} to {}", link, archive);
         } catch (IOException e) {
             throw describeFailure(e);
-        }
-    }
-
-    private void removeLinkIfHiddenByMount() {
-        if (Files.notExists(link)
-                && root.filter(ArchiveRoot::isUnconfirmed).isEmpty()
-                && ArchiveCopies.tryRestoreSegments(disk, LogSizes.DEFAULTS)) {
-            LOG.warn("the target of {} is gone, so the local copies of its segments replace it", link);
-            disk.delete(ArchiveLocation.getName(disk));
-            disk.syncDirectory();
         }
     }
 

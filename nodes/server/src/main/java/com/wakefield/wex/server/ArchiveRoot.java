@@ -1,29 +1,28 @@
 package com.wakefield.wex.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
- * The volume that {@code archive_root} names. A mount point without its volume looks like an empty directory, so the
- * volume gets a marker file at its first use on a host, and the host records that.
+ * The volume that {@code archive_root} names. A mount point without its volume looks like an empty directory, so a root
+ * counts only with the marker file that {@code wex admin init-archive} creates.
  *
  * @param nodeDirectory the parent of one replica's archives of one day
- * @param recordFile exists once this host has seen the marker; it outlasts the day and the data directory
  */
-record ArchiveRoot(Path path, Path nodeDirectory, Path recordFile) {
+public record ArchiveRoot(Path path, Path nodeDirectory) {
     static final String MARKER_FILE_NAME = "wex-archive";
 
-    /** Marks a root that was no mount point at its first use. The operator deletes it if no volume will follow. */
-    static final String UNCONFIRMED_FILE_NAME = "wex-archive-unconfirmed";
+    /** Lets replicas move their segments under the directory {@code root}. */
+    public static void initializeRoot(Path root) {
+        FileSystemDisk directory = new FileSystemDisk(root);
+        directory.open(MARKER_FILE_NAME).close();
+        directory.syncDirectory();
+    }
 
     static Optional<ArchiveRoot> findForNode(ClusterDirectory directory, NodeConfig node) {
         return directory
@@ -31,36 +30,21 @@ record ArchiveRoot(Path path, Path nodeDirectory, Path recordFile) {
                 .archiveRoot()
                 .map(root -> new ArchiveRoot(
                         directory.path().resolve(root),
-                        directory.findArchiveDirectory(node).orElseThrow(),
-                        directory
-                                .path()
-                                .resolve(ClusterDirectory.START_RECORD_DIRECTORY_NAME)
-                                .resolve("archive-root."
-                                        + UUID.nameUUIDFromBytes((node.host() + " " + root).getBytes(UTF_8)))));
+                        directory.findArchiveDirectory(node).orElseThrow()));
     }
 
-    /** Throws if the volume is not mounted, and marks it if this host has never used it. */
-    void requireMounted() throws IOException {
-        Path marker = path.resolve(MARKER_FILE_NAME);
-        if (!Files.exists(recordFile)) {
-            if (!Files.exists(marker) && !(Files.exists(path) && FileSystemDisk.isMountPoint(path.toRealPath()))) {
-                createFile(path.resolve(UNCONFIRMED_FILE_NAME));
-            }
-            createFile(marker);
-            createFile(recordFile);
-        } else if (!Files.exists(marker)) {
-            throw new IOException(marker + " is missing; mount the archive, or create that file if the volume is new");
+    /**
+     * Throws unless the root is initialized, or holds the target of {@code link}, as after a release without markers.
+     */
+    void requireMounted(Path link) throws IOException {
+        if (Files.exists(path.resolve(MARKER_FILE_NAME))) {
+            return;
         }
-    }
-
-    boolean isUnconfirmed() {
-        return Files.exists(path.resolve(UNCONFIRMED_FILE_NAME));
-    }
-
-    private static void createFile(Path file) {
-        FileSystemDisk directory =
-                new FileSystemDisk(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-        directory.open(file.getFileName().toString()).close();
-        directory.syncDirectory();
+        if (!Files.exists(link) || !Files.exists(path) || !link.toRealPath().startsWith(path.toRealPath())) {
+            throw new IOException(
+                    path.resolve(MARKER_FILE_NAME)
+                            + " is missing; mount the archive, or run 'wex admin init-archive' on this host if the volume is new");
+        }
+        initializeRoot(path);
     }
 }

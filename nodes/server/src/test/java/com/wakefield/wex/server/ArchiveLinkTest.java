@@ -1,7 +1,6 @@
 package com.wakefield.wex.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.replication.log.ArchiveLocation;
@@ -24,8 +23,9 @@ class ArchiveLinkTest {
     private Path parent;
 
     @BeforeEach
-    void resolveParent() {
-        parent = dataDirectory.resolve("mount");
+    void initializeRoot() throws IOException {
+        parent = Files.createDirectory(dataDirectory.resolve("mount"));
+        ArchiveRoot.initializeRoot(parent);
     }
 
     @Test
@@ -106,50 +106,42 @@ class ArchiveLinkTest {
     }
 
     @Test
-    void shouldStartAfterTheVolumeIsMountedOverARootThatWasBareAtItsFirstUse() throws IOException {
-        Files.createDirectory(parent);
-        ArchiveLink link = new ArchiveLink(dataDirectory, createRoot(parent));
-        link.prepareArchive().ifPresent(link::linkArchive);
+    void shouldWriteNothingUnderABareMountPointAndUseTheVolumeOnceItIsInitialized() throws IOException {
+        parent = Files.createDirectory(dataDirectory.resolve("bare"));
 
-        Files.move(parent, parent.resolveSibling("hidden"));
-        Files.createDirectory(parent);
+        assertThatThrownBy(this::attachArchive).hasMessageContaining("wex admin init-archive");
+        assertThat(parent).isEmptyDirectory();
+        assertThat(dataDirectory.resolve(SegmentArchiver.DIRECTORY_NAME)).doesNotExist();
 
-        assertThatCode(new ArchiveLink(dataDirectory, createRoot(parent))::attachArchive)
-                .doesNotThrowAnyException();
+        ArchiveRoot.initializeRoot(parent);
+        assertThat(attachArchive()).hasParent(parent);
     }
 
     @Test
-    void shouldNotStartWithoutAHiddenArchiveIfASegmentHasNoCopy() throws IOException {
+    void shouldAdoptARootThatAReleaseWithoutMarkersHasUsed() throws IOException {
+        Path archive = attachArchive();
+        Files.delete(parent.resolve(ArchiveRoot.MARKER_FILE_NAME));
+
+        assertThat(attachArchive()).isEqualTo(archive);
+
+        assertThat(parent.resolve(ArchiveRoot.MARKER_FILE_NAME)).exists();
+    }
+
+    @Test
+    void shouldNotAdoptANewRootBecauseTheOldOneIsInUse() throws IOException {
         attachArchive();
-        Files.createFile(dataDirectory.resolve("journal-0000000000000000.log.zst.copy"));
-        Files.createFile(dataDirectory.resolve("journal-0000000008000000.log"));
+        parent = Files.createDirectory(dataDirectory.resolve("bare"));
+
+        assertThatThrownBy(this::attachArchive).hasMessageContaining("wex admin init-archive");
+    }
+
+    @Test
+    void shouldNotStartWhileAMountHidesTheArchive() throws IOException {
+        attachArchive();
 
         Files.move(parent, parent.resolveSibling("hidden"));
 
         assertThatThrownBy(this::attachArchive).hasMessageContaining("is not a directory; mount the archive");
-    }
-
-    @Test
-    void shouldKeepCopiesUntilTheOperatorConfirmsTheRoot() throws IOException {
-        attachArchive();
-        assertThat(dataDirectory.resolve("archive-unconfirmed")).exists();
-
-        Files.delete(parent.resolve(ArchiveRoot.UNCONFIRMED_FILE_NAME));
-        attachArchive();
-
-        assertThat(dataDirectory.resolve("archive-unconfirmed")).doesNotExist();
-    }
-
-    @Test
-    void shouldKeepCopiesWhileTheirArchiveIsHiddenByAConfirmedVolume() throws IOException {
-        attachArchive();
-        Files.move(parent, parent.resolveSibling("hidden"));
-        Files.createFile(Files.createDirectory(parent).resolve(ArchiveRoot.MARKER_FILE_NAME));
-
-        assertThatThrownBy(new ArchiveLink(dataDirectory, createRoot(parent))::prepareArchive)
-                .hasMessageContaining("mount the archive");
-
-        assertThat(dataDirectory.resolve("archive-unconfirmed")).exists();
     }
 
     private Path attachArchive() throws IOException {
@@ -160,6 +152,6 @@ class ArchiveLinkTest {
     }
 
     private Optional<ArchiveRoot> createRoot(Path nodeDirectory) {
-        return Optional.of(new ArchiveRoot(parent, nodeDirectory, dataDirectory.resolve("record")));
+        return Optional.of(new ArchiveRoot(parent, nodeDirectory));
     }
 }

@@ -26,6 +26,7 @@ class ArchiveVolumeIT extends SystemTestBase {
         createCluster(OPTIONS);
         runWex("cluster stop --dir D");
         runShell("mkdir volume && sed -i \"1i archive_root = '$PWD/volume'\" D/cluster.toml");
+        runWex("admin init-archive --dir D");
         runWex("cluster start --dir D");
         waitForFile(LINK);
         runWex("admin close --dir D");
@@ -49,12 +50,14 @@ class ArchiveVolumeIT extends SystemTestBase {
         createCluster(OPTIONS);
         runWex("cluster stop --dir D");
         runShell("mkdir old new && sed -i \"1i archive_root = '$PWD/old'\" D/cluster.toml");
+        runWex("admin init-archive --dir D");
         runWex("cluster start --dir D");
         for (int index = 0; index < 3; index++) {
             waitForFile("D/data/replica-0-" + index + "/archive");
         }
         runShell("sed -i \"/^archive_root/c archive_root = '$PWD/new'\" D/cluster.toml");
         runWex("admin publish-config --dir D");
+        runWex("admin init-archive --dir D");
 
         runWex("cluster stop --dir D");
         runWex("cluster start --dir D");

@@ -172,6 +172,27 @@ class MaintenanceGuardsIT extends SystemTestBase {
     }
 
     @Test
+    void shouldRestartNoNodeIfOneCouldNotStartAgain() throws IOException {
+        createCluster(OPTIONS);
+        List<Long> pids = findPids();
+        Path file = workingDirectory.resolve("D/cluster.toml");
+        String validText = TextFiles.read(file);
+
+        TextFiles.write(
+                file,
+                validText
+                        + TestCertificate.generate(workingDirectory, "-startdate", "-60d")
+                                .formatTable("http"));
+        startWex("admin restart --dir D").expectFailure("could not start again", "valid only from");
+        TextFiles.write(file, validText);
+        Files.createSymbolicLink(
+                workingDirectory.resolve("D/data/replica-0-1/archive"), workingDirectory.resolve("volume"));
+        startWex("admin restart --dir D").expectFailure("replica-0-1 keeps running", "mount the archive");
+
+        assertThat(findPids()).isEqualTo(pids);
+    }
+
+    @Test
     void shouldAuditAFailedAdditionOfANodeAndCorrectItsPorts() throws IOException {
         createCluster(OPTIONS);
         String command = "admin add-node gateway-1 --dir D --kind gateway --host 127.0.0.2 --base-port ";

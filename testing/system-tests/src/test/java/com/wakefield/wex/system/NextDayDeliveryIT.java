@@ -20,7 +20,6 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -300,7 +299,6 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 365, message = "End of Session of the removed partition")
     void shouldEndTheItchSessionOfAPartitionThatARepeatedCommandRemoves() throws IOException {
         assertRemovedSessionEnds(2);
     }
@@ -332,14 +330,14 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
-    void shouldFailOnlyOnceToRemoveAPartitionWhosePublishersAreDown() {
+    void shouldRemoveAPartitionWhosePublishersAreDownOnlyWhenTold() {
         createCluster("--partitions 2 --publishers 1 --sessions 2 --set reserved_orders=1000");
         Path undeliveredFile = getUndeliveredFile();
         runWex("admin close --dir D");
         killNodes(waitForNodes(1, hasField("name", "publisher-1-0")));
 
-        startNextDay("--partitions 1").expectFailure("removes partitions [1]", "repeat the command");
-        startNextDay("--partitions 1").expectSuccess();
+        startNextDay("--partitions 1").expectFailure("removes partitions [1]", "--discard-itch-sessions");
+        startNextDay("--partitions 1 --discard-itch-sessions").expectSuccess();
 
         assertThat(undeliveredFile).content().contains("the ITCH session of partition 1");
     }

@@ -77,22 +77,13 @@ public final class ArchiveLocation {
 
     /** Records whether {@code disk} has an archive with an owner file, for {@link #requireMounted}. */
     public static void recordUse(Disk disk, boolean used) {
-        setMarker(disk, USED_MARKER_NAME, used);
-    }
-
-    /** Records whether the replica on {@code disk} keeps {@link ArchiveCopies}. */
-    public static void recordUnconfirmed(Disk disk, boolean unconfirmed) {
-        setMarker(disk, ArchiveCopies.MARKER_NAME, unconfirmed);
-    }
-
-    private static void setMarker(Disk disk, String name, boolean exists) {
-        if (disk.exists(name) == exists) {
+        if (disk.exists(USED_MARKER_NAME) == used) {
             return;
         }
-        if (exists) {
-            disk.open(name).close();
+        if (used) {
+            disk.open(USED_MARKER_NAME).close();
         } else {
-            disk.delete(name);
+            disk.delete(USED_MARKER_NAME);
         }
         disk.syncDirectory();
     }

@@ -23,7 +23,6 @@ public final class SegmentArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
     private final SegmentDirectory directory;
-    private final ArchiveCopies copies;
     private final LogSizes sizes;
     private final Worker worker;
     private final BackgroundFailures failures;
@@ -33,7 +32,6 @@ public final class SegmentArchiver {
 
     SegmentArchiver(SegmentDirectory directory, LogSizes sizes, Worker worker, BackgroundFailures failures) {
         this.directory = directory;
-        this.copies = new ArchiveCopies(directory);
         this.sizes = sizes;
         this.worker = worker;
         this.failures = failures;
@@ -78,7 +76,6 @@ public final class SegmentArchiver {
         if (archive.isEmpty()) {
             return false;
         }
-        copies.deleteUnlessRequired();
         long segmentPosition = directory
                 .listCompressedSegments(directory.getDisk())
                 .findFirst()
@@ -111,7 +108,7 @@ public final class SegmentArchiver {
             directory.getDisk().delete(directory.getVoidMarkerName(segmentPosition));
             directory.getDisk().syncDirectory();
         }
-        copies.releaseSegment(segmentPosition);
+        directory.getDisk().delete(name);
         LOG.debug("moved {} to the archive", name);
     }
 

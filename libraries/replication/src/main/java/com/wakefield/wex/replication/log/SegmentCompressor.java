@@ -24,7 +24,7 @@ public final class SegmentCompressor {
     private static final long SCAN_INTERVAL_NS = SECONDS.toNanos(5);
 
     /** A surge that lasts must not fill the disk, so deferred segments may take only a quarter of the free space. */
-    static final int FREE_SPACE_DIVISOR = 4;
+    private static final int FREE_SPACE_DIVISOR = 4;
 
     private final CachedLog log;
     private final SegmentDirectory directory;

@@ -229,9 +229,7 @@ final class SegmentDirectory {
             return local;
         }
         Optional<Disk> archive = findArchive();
-        return archive.isPresent()
-                ? openCompressed(archive.get(), name, segmentPosition)
-                : openCompressed(disk, new ArchiveCopies(this).getCopyName(segmentPosition), segmentPosition);
+        return archive.isPresent() ? openCompressed(archive.get(), name, segmentPosition) : null;
     }
 
     private @Nullable CompressedSegment openCompressed(Disk location, String name, long segmentPosition) {
@@ -307,7 +305,6 @@ final class SegmentDirectory {
                 .filter(position -> position >= startPosition)
                 .mapToObj(this::getCompressedName)
                 .forEach(disk::delete);
-        new ArchiveCopies(this).deleteFrom(startPosition);
         findArchive()
                 .ifPresent(archive -> listCompressedSegments(archive)
                         .filter(position -> position >= startPosition)
@@ -371,7 +368,7 @@ final class SegmentDirectory {
         return logName + "-" + HexFormat.of().toHexDigits(getSegmentPosition(position));
     }
 
-    LongStream listSegments(Disk location, String suffix) {
+    private LongStream listSegments(Disk location, String suffix) {
         return location.listFiles().stream()
                 .map(SEGMENT_NAME::matcher)
                 .filter(name -> name.matches()
